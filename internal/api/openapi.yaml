@@ -9,6 +9,56 @@ info:
 security:
   - key: []
 paths:
+  /api/v1/admin/audit:
+    get:
+      operationId: listAuditRecords
+      summary: List who has read or changed what, newest first
+      parameters:
+        - {name: start, in: query, schema: {type: string}}
+        - {name: end, in: query, schema: {type: string}, description: "Exclusive. For the next page, next_end."}
+        - {name: principal, in: query, schema: {type: string}, description: A name or a subject.}
+        - {name: tenant, in: query, schema: {type: string}}
+        - {name: route, in: query, schema: {type: string}, description: A substring.}
+        - {name: search, in: query, schema: {type: string}, description: "A substring of url, body or error."}
+        - {name: min_status, in: query, schema: {type: integer}}
+        - {name: min_response_bytes, in: query, schema: {type: integer, format: int64}}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 1000}}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  next_end: {type: string, format: date-time}
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, time, node, outcome]
+                      properties:
+                        id: {type: string}
+                        time: {type: string, format: date-time}
+                        node: {type: string}
+                        outcome: {type: string, enum: [completed, aborted, started, omitted]}
+                        kind: {type: string, enum: [key, user]}
+                        principal: {type: string}
+                        subject: {type: string}
+                        tenant: {type: string}
+                        remote_address: {type: string}
+                        forwarded_for: {type: string}
+                        route: {type: string}
+                        url: {type: string}
+                        body: {type: string}
+                        snapshot: {type: string}
+                        status: {type: integer}
+                        error: {type: string}
+                        response_bytes: {type: integer, format: int64}
+                        duration_ms: {type: integer, format: int64}
+                        omitted_count: {type: integer, format: int64}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/sign-in:
     get:
       operationId: getIdentityProvider

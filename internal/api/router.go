@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/audit"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/fileutil"
@@ -48,6 +49,7 @@ type Options struct {
 	Admission       *admission.Controller // Optional.
 	Keyring         *auth.Keyring         // Nil accepts every request, unless there are Users.
 	Users           *auth.Users           // Optional.
+	Audit           *audit.Log            // Optional.
 	// LoopbackOnly refuses other Host headers, so that a web page cannot reach the node by DNS rebinding.
 	LoopbackOnly bool
 	Registerer   prometheus.Registerer // Optional.
@@ -56,12 +58,13 @@ type Options struct {
 
 // Router is the http.Handler of a node.
 type Router struct {
-	options     Options
-	mux         *http.ServeMux
-	crossOrigin *http.CrossOriginProtection
-	durations   *prometheus.HistogramVec
-	failures    *prometheus.CounterVec
-	readKind    catalog.ReadKind
+	options        Options
+	mux            *http.ServeMux
+	crossOrigin    *http.CrossOriginProtection
+	durations      *prometheus.HistogramVec
+	failures       *prometheus.CounterVec
+	readKind       catalog.ReadKind
+	hasAuditedText bool
 }
 
 // NewRouter returns a Router that serves only /ready.
@@ -124,54 +127,63 @@ func (r *Router) Handle(pattern string, scope auth.Scope, writeError ErrorWriter
 func (r *Router) HandleInClass(
 	pattern string, scope auth.Scope, class admission.Class, writeError ErrorWriter, handler Handler,
 ) {
-	isRevocable := (r.options.Keyring != nil || r.options.Users != nil) && (scope == ScopeRead || scope == ScopeAdmin)
 	r.registerRoute(pattern, writeError, func(writer http.ResponseWriter, request *http.Request) error {
 		secret := r.GetSecret(request)
 		principal, err := r.authorize(request, secret, scope)
 		if err != nil {
+			r.auditAccess(request, principal, scope, err)
 			return err
 		}
-		ctx, admittedRequest := r.options.Admission.Start(request.Context(), class, principal.Tenant)
-		defer admittedRequest.Finish()
-		if class == admission.Read && scope == ScopeRead {
-			if err := admittedRequest.CheckBacklog(); err != nil {
-				return err
-			}
-		}
-		if scope == ScopeRead || scope == ScopeIngest { // An operator must reach an overloaded node.
-			if err := admittedRequest.Reserve(estimateRequestBytes(request)); err != nil {
-				return err
-			}
-		}
-		if scope != ScopePublic {
-			defer protectConnection(ctx)()
-		}
-		if isRevocable {
-			var cancel context.CancelFunc
-			parent := auth.WithPrincipal(ctx, principal)
-			ctx, cancel = CancelOnRevocation(parent, func() error {
-				_, err := r.Authenticate(context.WithoutCancel(parent), secret, principal.Tenant, scope)
-				return err
-			})
-			defer cancel()
-		}
-		request = request.WithContext(ctx)
-		if request.ContentLength != 0 {
-			request.Body = &progressReader{ReadCloser: request.Body, writer: writer, extendedAt: time.Now()}
-			if scope == ScopeRead {
-				request.Body = &reservingReader{ReadCloser: request.Body, request: admittedRequest}
-			}
-		}
-		response := &progressWriter{ResponseWriter: writer, ctx: ctx}
-		err = handler(response, request)
-		if response.isTruncated {
-			panic(http.ErrAbortHandler) // The client must not take the partial response for a whole one.
-		}
-		if err != nil {
-			return cmp.Or(GetRevocation(ctx), err)
-		}
-		return nil
+		return r.serveAudited(writer, request, principal, secret, scope, func(writer http.ResponseWriter, request *http.Request) error {
+			return r.serveAuthorized(writer, request, principal, secret, scope, class, handler)
+		})
 	})
+}
+
+func (r *Router) serveAuthorized(
+	writer http.ResponseWriter, request *http.Request, principal auth.Principal, secret string, scope auth.Scope,
+	class admission.Class, handler Handler,
+) error {
+	ctx, admittedRequest := r.options.Admission.Start(request.Context(), class, principal.Tenant)
+	defer admittedRequest.Finish()
+	if class == admission.Read && scope == ScopeRead {
+		if err := admittedRequest.CheckBacklog(); err != nil {
+			return err
+		}
+	}
+	if scope == ScopeRead || scope == ScopeIngest { // An operator must reach an overloaded node.
+		if err := admittedRequest.Reserve(estimateRequestBytes(request)); err != nil {
+			return err
+		}
+	}
+	if scope != ScopePublic {
+		defer protectConnection(ctx)()
+	}
+	if (r.options.Keyring != nil || r.options.Users != nil) && (scope == ScopeRead || scope == ScopeAdmin) {
+		var cancel context.CancelFunc
+		parent := auth.WithPrincipal(ctx, principal)
+		ctx, cancel = CancelOnRevocation(parent, func() error {
+			_, err := r.Authenticate(context.WithoutCancel(parent), secret, principal.Tenant, scope)
+			return err
+		})
+		defer cancel()
+	}
+	request = request.WithContext(ctx)
+	if request.ContentLength != 0 {
+		request.Body = &progressReader{ReadCloser: request.Body, writer: writer, extendedAt: time.Now()}
+		if scope == ScopeRead {
+			request.Body = &reservingReader{ReadCloser: request.Body, request: admittedRequest}
+		}
+	}
+	response := &progressWriter{ResponseWriter: writer, ctx: ctx}
+	err := handler(response, request)
+	if response.isTruncated {
+		panic(http.ErrAbortHandler) // The client must not take the partial response for a whole one.
+	}
+	if err != nil {
+		return cmp.Or(GetRevocation(ctx), err)
+	}
+	return nil
 }
 
 // HandleProbe registers a health check. It needs no key and accepts every Host, because load balancers send their own.
@@ -253,6 +265,7 @@ func (r *Router) ResolveSnapshot(request *http.Request, idFromBody string) (cata
 		return catalog.Snapshot{}, err
 	}
 	snapshot, err := r.options.ResolveSnapshot(request.Context(), GetTenant(request), id)
+	SetAuditedSnapshot(request, snapshot.ID)
 	return snapshot, cmp.Or(err, snapshot.CheckRules(r.readKind))
 }
 

@@ -58,7 +58,7 @@ func newAdminCommand() *cobra.Command {
 		}),
 	})
 	admin.AddCommand(newRedactionCommand(flags), newEraseCommand(flags), newErasureCommand(flags))
-	admin.AddCommand(newAdminReleaseCommand(flags),
+	admin.AddCommand(newAdminReleaseCommand(flags), newAuditCommand(flags),
 		newSnapshotListCommand(flags, "snapshots", "all tenants", (*client.Client).ListAllSnapshots))
 	return admin
 }

@@ -104,6 +104,7 @@ type Cluster struct {
 type Security struct {
 	KeysFile             string           `yaml:"keys_file"`
 	OIDC                 auth.OIDCOptions `yaml:"oidc"`
+	Audit                Audit            `yaml:"audit"`
 	AllowUnauthenticated bool             `yaml:"allow_unauthenticated"`
 	TLS                  KeyPair          `yaml:"tls"`
 	NodeTLS              MutualTLS        `yaml:"node_tls"`
@@ -111,6 +112,15 @@ type Security struct {
 
 // HasAuthentication reports whether requests need an API key or a token.
 func (s *Security) HasAuthentication() bool { return s.KeysFile != "" || s.OIDC.Issuer != "" }
+
+// Audit configures the records of who has read or changed what.
+type Audit struct {
+	Enabled   *bool         `yaml:"enabled"` // Default: HasAuthentication, since other requests have no principal.
+	Retention time.Duration `yaml:"retention"`
+}
+
+// HasAudit reports whether requests are recorded.
+func (s *Security) HasAudit() bool { return *cmp.Or(s.Audit.Enabled, new(s.HasAuthentication())) }
 
 // KeyPair names a PEM certificate and its private key.
 type KeyPair struct {

@@ -53,6 +53,8 @@ func (c *Config) validate() error {
 		requireSignalRetention("tenants."+name, tenant.SignalRetention)
 		requireBytes("tenants."+name+".ingest_bytes_per_second", tenant.IngestBytesPerSecond, 1000)
 	}
+	require(c.Security.Audit.Retention == 0 || c.Security.Audit.Retention >= c.Tiers.Hot,
+		retentionFormat, "security.audit", "retention", c.Security.Audit.Retention, c.Tiers.Hot)
 	simulator := c.ObjectStoreSim
 	require(simulator.ErrorRate >= 0 && simulator.ErrorRate <= 1,
 		"object_store_sim.error_rate=%g must be between 0 and 1", simulator.ErrorRate)

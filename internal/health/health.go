@@ -46,6 +46,7 @@ type NodeFailures struct {
 	Certificate      string            `cbor:"19,keyasint,omitempty"` // The expiry of node_tls.
 	CertificateFiles string            `cbor:"40,keyasint,omitempty"` // Of reloading one, or the expiry of tls.
 	IdentityProvider string            `cbor:"41,keyasint,omitempty"` // Of reading its keys.
+	Audit            string            `cbor:"42,keyasint,omitempty"` // Of spooling or storing its records.
 	Storage          StorageFailures   `cbor:"20,keyasint,omitempty"`
 	Rejoining        RejoiningReplicas `cbor:"30,keyasint,omitzero"`
 	Unreachable      string            `cbor:"-"` // Of the call for this value.
@@ -314,7 +315,7 @@ func (a *assessment) assessObjectStore(inputs Inputs) {
 }
 
 func (a *assessment) assessKeys(inputs Inputs) {
-	var failures, expiries, fileFailures, providerFailures []string
+	var failures, expiries, fileFailures, providerFailures, auditFailures []string
 	for _, node := range inputs.Nodes {
 		appendFailure := func(list *[]string, failure string) {
 			if failure != "" {
@@ -326,7 +327,10 @@ func (a *assessment) assessKeys(inputs Inputs) {
 		appendFailure(&expiries, nodeFailures.Certificate)
 		appendFailure(&fileFailures, nodeFailures.CertificateFiles)
 		appendFailure(&providerFailures, nodeFailures.IdentityProvider)
+		appendFailure(&auditFailures, nodeFailures.Audit)
 	}
+	a.addProblem(client.SeverityWarning, "audit", auditFailures, "Nodes that cannot write their audit records: %s.",
+		"Restore ingest or the node's disk. Records that exceed the queue are only in the node's log.")
 	a.addProblem(client.SeverityWarning, "certificate_file", fileFailures, "Nodes with an unusable certificate file: %s.",
 		"Correct or renew the file. Until then, the previous version remains in effect.")
 	a.addProblem(client.SeverityWarning, "identity_provider", providerFailures, "Nodes that cannot reach the identity provider: %s.",

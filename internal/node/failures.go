@@ -33,6 +33,9 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 		failures.Backlog = err.Error()
 	}
 	n.credentials.describeFailures(&failures)
+	if err := n.auditLog.GetFailure(); err != nil {
+		failures.Audit = err.Error()
+	}
 	return failures, nil
 }
 

@@ -40,6 +40,7 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	emitFlag("node_failing", "Whether this node's log is stalled or damaged, or no other node reaches it.",
 		n.checkFailure() != nil)
 	emitFlag("disk_full", "Whether this node's disk has less than its reserve free.", n.store.GetDiskUsage().IsFull())
+	emitFlag("audit_failing", "Whether this node cannot spool or store its audit records.", n.auditLog.GetFailure() != nil)
 	var failures health.NodeFailures
 	n.credentials.describeFailures(&failures)
 	emitFlag("credentials_failing", "Whether this node cannot load its keys file or a certificate file, or a certificate has expired.",

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -107,6 +108,12 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 		n.measureLatencies(backgroundContext)
 		return nil
 	})
+	if n.auditLog != nil {
+		tasks.Go(func() error {
+			n.auditLog.Run(backgroundContext)
+			return nil
+		})
+	}
 	servers.start(tasks)
 	tasks.Go(func() error {
 		defer stopTasks()
@@ -128,6 +135,9 @@ func (n *node) shutDown(ctx context.Context, servers servers) {
 	drainContext, cancelDrain := context.WithTimeout(ctx, drainTimeout)
 	defer cancelDrain()
 	servers.drain(drainContext)
+	var flush sync.WaitGroup
+	defer flush.Wait()
+	flush.Go(func() { n.flushAudit(ctx) })
 	handoverContext, cancelHandover := context.WithTimeout(ctx, handoverTimeout)
 	defer cancelHandover()
 	n.host.TransferAllLeadership(handoverContext)

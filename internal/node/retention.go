@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/audit"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/config"
@@ -12,6 +13,9 @@ func buildRetentionPolicy(configuration *config.Config) catalog.RetentionPolicy 
 	periodsByTenant := map[string]catalog.SignalPeriods{"": configuration.GetTenant(auth.DefaultTenant).SignalRetention.ListPeriods()}
 	for name := range configuration.Tenants {
 		periodsByTenant[name] = configuration.GetTenant(name).SignalRetention.ListPeriods()
+	}
+	if period := configuration.Security.Audit.Retention; period != 0 {
+		periodsByTenant[audit.Tenant] = catalog.SignalPeriods{period, period, period}
 	}
 	return catalog.NewRetentionPolicy(periodsByTenant, configuration.Tiers.RetentionGrace)
 }

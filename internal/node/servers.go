@@ -57,7 +57,7 @@ func (n *node) createServers() servers {
 	security := n.options.Config.Security
 	serverTLS := n.credentials.serverCertificates.NewServerConfig()
 	router := api.NewRouter(api.Options{
-		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: n.credentials.keyring, Users: n.credentials.users,
+		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: n.credentials.keyring, Users: n.credentials.users, Audit: n.auditLog,
 		Admission: n.admission, Registerer: n.registry,
 		LoopbackOnly: !security.HasAuthentication() && !security.AllowUnauthenticated, CheckReady: n.checkReady,
 		Clock: n.control.Clock(),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/api/auditapi"
 	"github.com/epochstore/epochstore/internal/api/backupapi"
 	"github.com/epochstore/epochstore/internal/api/changeapi"
 	"github.com/epochstore/epochstore/internal/api/coverageapi"
@@ -22,6 +23,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/redactionapi"
 	"github.com/epochstore/epochstore/internal/api/ruleapi"
 	"github.com/epochstore/epochstore/internal/archive"
+	"github.com/epochstore/epochstore/internal/audit"
 	"github.com/epochstore/epochstore/internal/backup"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -80,6 +82,8 @@ type services struct {
 	logQL          *logql.Engine
 	ruler          *ruler.Service
 	incidents      *incident.Service
+	auditStore     *audit.Store
+	auditLog       *audit.Log // Nil if disabled.
 }
 
 func (n *node) createServices() error {
@@ -147,6 +151,7 @@ func (n *node) createServices() error {
 			FindingsBytes: n.getMemoryShare(symptomIndexPercent),
 		}),
 	})
+	n.createAudit()
 	return n.createAlerting()
 }
 
@@ -209,10 +214,11 @@ func (n *node) registerInterfaces(router *api.Router) {
 	changeapi.Register(router.WithReadKind(catalog.ReadInvestigation), n.ingest, n.investigations.Engine,
 		n.coverage.GetReadCoverage)
 	if n.backups != nil {
-		backupapi.Register(router, n.backups)
+		backupapi.Register(router.WithAuditedText(), n.backups)
 	}
 	redactionapi.Register(router, n.control)
 	erasureapi.Register(router, n.erasures, n.control)
+	auditapi.Register(router, n.auditStore)
 	mcpapi.Register(router)
 	ui.Register(router)
 }

@@ -66,6 +66,7 @@ func (s sessions) describeSession(writer http.ResponseWriter, request *http.Requ
 	if s.router.IsUserToken(secret) {
 		user, err := s.users.Verify(ctx, secret)
 		if err != nil {
+			s.router.AuditAccess(request, auth.NewUserPrincipal(user), err)
 			return err // After 401, the page renews the session.
 		}
 		description.User = user.Name
@@ -87,6 +88,9 @@ func (s sessions) describeSession(writer http.ResponseWriter, request *http.Requ
 	}
 	if err != nil {
 		description.Errors[invalidField] = model.AsError(err).Message
+		if secret != "" {
+			s.router.AuditAccess(request, principal, err)
+		}
 	} else {
 		description.Tenant = principal.Tenant
 	}
@@ -118,17 +122,21 @@ func (s sessions) finishSignIn(writer http.ResponseWriter, request *http.Request
 	if err := api.DecodeJSON(request, &body); err != nil {
 		return nil, err
 	}
+	var session openid.Session
+	var err error
 	// Anyone can write an error into a link, so it is shown only with the right state.
 	if body.Error != "" && body.State != "" && body.State == body.Attempt.State {
-		return nil, model.Errorf(model.CodeUnauthenticated, "the identity provider has refused the sign-in: %.300s", body.Error)
+		err = model.Errorf(model.CodeUnauthenticated, "the identity provider has refused the sign-in: %.300s", body.Error)
+	} else {
+		session, err = s.users.FinishSignIn(request.Context(), body.Attempt, body.State, body.Code)
 	}
-	session, err := s.users.FinishSignIn(request.Context(), body.Attempt, body.State, body.Code)
 	if err == nil {
 		err = s.users.CheckMembership(session.User)
 	}
 	if err == nil {
 		storeSession(writer, session)
 	}
+	s.router.AuditAccess(request, auth.NewUserPrincipal(session.User), err)
 	return struct{}{}, err
 }
 
@@ -139,6 +147,7 @@ func (s sessions) renewSession(writer http.ResponseWriter, request *http.Request
 		// The provider can rotate the token, so a closed tab must not cancel the request.
 		session, err = s.users.RenewSession(context.WithoutCancel(request.Context()), refreshToken)
 		session.RefreshToken = cmp.Or(session.RefreshToken, refreshToken)
+		s.router.AuditAccess(request, auth.NewUserPrincipal(session.User), err)
 	}
 	if err == nil {
 		storeSession(writer, session)
@@ -151,6 +160,8 @@ func (s sessions) renewSession(writer http.ResponseWriter, request *http.Request
 // signOut deletes the cookies also while the provider is down.
 func (s sessions) signOut(writer http.ResponseWriter, request *http.Request) (any, error) {
 	storeSession(writer, openid.Session{})
+	user, _ := s.users.Verify(request.Context(), api.GetSessionCookie(request, api.IDTokenCookie)) // It can have expired.
+	s.router.AuditAccess(request, auth.NewUserPrincipal(user), nil)
 	if err := s.users.RevokeSession(request.Context(), getRefreshToken(request)); err != nil {
 		slog.Warn("the identity provider has not revoked the refresh token of a user who has signed out", "error", err)
 	}

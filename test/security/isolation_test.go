@@ -197,7 +197,7 @@ func TestTenantsAreIsolated(t *testing.T) {
 		}
 	}
 	for _, route := range []route{
-		{http.MethodGet, "/api/v1/admin/status"}, {http.MethodPost, "/api/v1/admin/init"},
+		{http.MethodGet, "/api/v1/admin/audit"}, {http.MethodGet, "/api/v1/admin/status"}, {http.MethodPost, "/api/v1/admin/init"},
 		{http.MethodPost, "/api/v1/admin/backup"},
 		{http.MethodPost, "/api/v1/admin/restore"}, {http.MethodDelete, "/api/v1/admin/caches"},
 	} {

@@ -37,7 +37,7 @@ func Register(router *api.Router, service *coverage.Service) {
 	router.Handle("GET /api/v1/snapshots/{id}/coverage", api.ScopeRead, api.WriteError, h.listStreams)
 	router.Handle("GET /api/v1/origins", api.ScopeRead, api.WriteError, h.listOrigins)
 	router.Handle("POST /api/v1/lifecycle", api.ScopeIngest, api.WriteError, h.storeFacts)
-	router.Handle("POST /api/v1/admin/retire", api.ScopeAdmin, api.WriteError, h.retire)
+	router.WithAuditedText().Handle("POST /api/v1/admin/retire", api.ScopeAdmin, api.WriteError, h.retire)
 }
 
 func (h handlers) listStreams(writer http.ResponseWriter, request *http.Request) error {

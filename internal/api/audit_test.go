@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/audit"
+	"github.com/epochstore/epochstore/internal/redact"
+)
+
+func TestAbortedResponseIsAuditedBeforeAndAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stored []client.AuditRecord
+		directory := t.TempDir()
+		log := audit.NewLog(audit.Options{
+			Directory: directory, MaxQueueBytes: 1 << 20, GetTime: time.Now, Logger: slog.Default(),
+			GetMasker: func(string) *redact.Masker { return nil },
+			Store: func(_ context.Context, records []client.AuditRecord) error {
+				stored = append(stored, records...)
+				return nil
+			},
+		})
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { log.Run(t.Context()) })
+		router := NewRouter(Options{Audit: log})
+		router.Handle("POST /export", ScopeRead, WriteError, func(writer http.ResponseWriter, request *http.Request) error {
+			_, _ = ReadBody(request)
+			writer.Header().Set(SnapshotHeader, "pinned")
+			_, _ = writer.Write(make([]byte, 2*maxUnsyncedResponseBytes))
+			paths, _ := filepath.Glob(filepath.Join(directory, "*"))
+			content, _ := os.ReadFile(strings.Join(paths, ""))
+			if !strings.Contains(string(content), `"body":"all logs","snapshot":"pinned"`) {
+				t.Errorf("spool=%s lacks the request, which a crash would now hide", content)
+			}
+			panic(http.ErrAbortHandler)
+		})
+		func() {
+			defer func() { _ = recover() }()
+			router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/export", strings.NewReader("all logs")))
+		}()
+		requireSuccess(t, log.Flush(t.Context()))
+		if len(stored) != 1 || stored[0].Outcome != client.AuditAborted || stored[0].ResponseBytes != 2*maxUnsyncedResponseBytes {
+			t.Errorf("stored=%+v, expected one aborted request with its bytes", stored)
+		}
+	})
+}

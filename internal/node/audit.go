@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/audit"
+)
+
+const (
+	auditDirectoryName = "audit"
+	// auditQueuePercent is within the share of memory that is not counted.
+	auditQueuePercent  = 1
+	minAuditQueueBytes = 4 << 20
+	maxAuditQueueBytes = 256 << 20
+	auditFlushTimeout  = time.Second
+)
+
+// createAudit must follow the services that write and read records.
+func (n *node) createAudit() {
+	n.auditStore = &audit.Store{
+		Catalog: n.control.State(), ResolveSnapshot: n.control.ResolveSnapshot, Queries: n.queries, Ingest: n.ingest.Write,
+	}
+	if n.options.Config.Security.HasAudit() {
+		n.auditLog = audit.NewLog(audit.Options{
+			Node: n.options.Name, Directory: n.directory.getPath(auditDirectoryName), Store: n.auditStore.Write,
+			MaxQueueBytes: min(max(n.getMemoryShare(auditQueuePercent), minAuditQueueBytes), maxAuditQueueBytes),
+			GetMasker:     n.control.State().GetMasker, GetTime: n.control.Clock().GetTime, Logger: n.options.Logger,
+		})
+	}
+}
+
+// flushAudit stores the last records before a stop, since the node may never start again.
+func (n *node) flushAudit(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, auditFlushTimeout)
+	defer cancel()
+	if n.auditLog != nil {
+		if err := n.auditLog.Flush(ctx); err != nil {
+			n.options.Logger.Warn("audit records stay in the data directory until the next start", "error", err)
+		}
+	}
+}
