@@ -61,3 +61,11 @@ nodes in service, but needs a second path for every kind of call, and was not bu
 
 With dropped packets, and with refused connections in either direction, the leaderships moved after 5 to 6 s. Acknowledged data was invisible for at most 3.7 s,
 and no investigation failed. A client that ignores `/ready` can still get 503 from the end that was taken out.
+
+## Starved peers
+
+`TestCrashesOnSlowDisksLoseNothing` once kept a healthy node degraded for round trips of 15 ms, at a load average of 400. A poll of 200 ms counted as a lost packet
+unless the caller's own probe had waited, so the least starved node saw the most loss: in a unit test, 76 ms if a quarter of the polls wait 300 ms for the peer. An
+answer now carries the peer's longest stall of the last 1 to 2 s, including one that its probe has not yet seen end, and the time in the handler, which can wait
+for a disk after a restart. That gives 1 ms. The kernel's count of retransmissions would be exact, but is only on Linux, and sees no loss beyond a proxy. The
+failure itself was not reproduced.

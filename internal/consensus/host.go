@@ -76,10 +76,12 @@ type Options struct {
 	SegmentBytes    int64                 // Size of a log segment. Default 64 MiB.
 	OnSpareChange   func(sizeBytes int64) // See wal.Options.
 	// OnSync and OnPoll receive each durable batch of the log and each answered poll. Optional.
-	OnSync     func(sizeBytes int, latency time.Duration)
-	OnPoll     func(peer model.NodeID, latency time.Duration)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	OnSync func(sizeBytes int, latency time.Duration)
+	OnPoll func(peer model.NodeID, latency, peerDelay time.Duration)
+	// GetRecentStall returns how long this process has recently waited for a processor. Optional.
+	GetRecentStall func() time.Duration
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Host is the replicas of one node. Its methods are safe for concurrent use.

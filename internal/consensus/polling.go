@@ -27,6 +27,8 @@ type pollResponse struct {
 	// FirstWitnessedBoot is the number of the caller's oldest boot that the responding process has had contact with.
 	FirstWitnessedBoot uint64 `cbor:"6,keyasint,omitempty"`
 	IsCallerFenced     bool   `cbor:"7,keyasint,omitempty"` // See ErrFenced.
+	// Delay is the longer of the time in the handler and Options.GetRecentStall.
+	Delay time.Duration `cbor:"8,keyasint,omitempty"`
 }
 
 // listVoters returns the other voters of the local replicas.
@@ -79,7 +81,7 @@ func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
 	response, err := rpc.Invoke[pollRequest, pollResponse](
 		ctx, h.options.Transport, peer, rpc.Control, methodPoll, request)
 	if err == nil && h.options.OnPoll != nil {
-		h.options.OnPoll(peer.ID, time.Since(startTime))
+		h.options.OnPoll(peer.ID, time.Since(startTime), response.Delay)
 	}
 	if response.IsCallerFenced {
 		h.fail(ErrFenced)
@@ -98,11 +100,16 @@ func (h *Host) handlePoll(ctx context.Context, request pollRequest) (pollRespons
 	if h.options.IsNodeFenced != nil && h.options.IsNodeFenced(request.From.ID) {
 		return pollResponse{IsCallerFenced: true}, nil
 	}
-	h.polledAt.Store(new(time.Now()))
+	startTime := time.Now()
+	h.polledAt.Store(&startTime)
 	if err := h.verifyPeer(ctx, request.From, request.Stamp); err != nil {
 		return pollResponse{}, err
 	}
-	return pollResponse{Stamp: h.witness.getStamp(), FirstWitnessedBoot: h.witness.getFirstBoot(request.From.ID)}, nil
+	response := pollResponse{Stamp: h.witness.getStamp(), FirstWitnessedBoot: h.witness.getFirstBoot(request.From.ID)}
+	if h.options.GetRecentStall != nil {
+		response.Delay = max(time.Since(startTime), h.options.GetRecentStall())
+	}
+	return response, nil
 }
 
 // GetIncomingPollTime returns when a peer last reached this node at its advertised address, or the zero time.

@@ -21,7 +21,7 @@ const (
 
 // measureLatencies runs the probes of this node's latencies until ctx ends.
 func (n *node) measureLatencies(ctx context.Context) {
-	n.transport.Handle(pingMethod, func(context.Context, model.Peer, []byte) ([]byte, error) { return nil, nil })
+	rpc.Register(n.transport, pingMethod, func(context.Context, struct{}) (time.Duration, error) { return n.latencies.GetRecentStall(), nil })
 	isDegraded := func() bool { return n.control.CheckDegradation() != nil }
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -48,8 +48,8 @@ func (n *node) pingRandomPeer(ctx context.Context) {
 		return
 	}
 	if peer, startTime := peers[rand.IntN(len(peers))], time.Now(); peer.ID != n.control.Self().ID {
-		if _, err := n.transport.Call(ctx, peer, rpc.Control, pingMethod, nil); err == nil {
-			n.latencies.RecordRoundTrip(peer.ID, time.Since(startTime))
+		if stall, err := rpc.Invoke[struct{}, time.Duration](ctx, n.transport, peer, rpc.Control, pingMethod, struct{}{}); err == nil {
+			n.latencies.RecordRoundTrip(peer.ID, time.Since(startTime), stall)
 		}
 	}
 }

@@ -225,6 +225,7 @@ func (n *node) openHost() error {
 		IsNodeRetired: n.control.IsNodeRetired, IsNodeFenced: n.control.IsNodeFenced,
 		ListZoneNodes: n.control.ListZonePeers,
 		OnSpareChange: n.store.SetSpareLogBytes, OnSync: n.latencies.RecordSync, OnPoll: n.latencies.RecordRoundTrip,
+		GetRecentStall: n.latencies.GetRecentStall,
 	}
 	return retryRead(context.Background(), func() (err error) {
 		n.host, err = consensus.Open(options)

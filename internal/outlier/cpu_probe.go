@@ -24,11 +24,12 @@ const (
 type cpuProbe struct {
 	processorCount int           // At the start of the process. The runtime lowers GOMAXPROCS with a CPU quota.
 	maxDelay       time.Duration // The longest wait of a probe since the start of the interval.
+	stalls         *stallHistory
 }
 
 // Run measures the CPU and updates the report until ctx ends. isDegraded returns the state of this node.
 func (r *Recorder) Run(ctx context.Context, isDegraded func() bool) {
-	probe := cpuProbe{processorCount: runtime.GOMAXPROCS(0)}
+	probe := cpuProbe{processorCount: runtime.GOMAXPROCS(0), stalls: &r.stalls}
 	wasDelayed, undelayedCount := false, 0
 	var previousComputationTime time.Duration
 	for ctx.Err() == nil {
@@ -62,6 +63,7 @@ func (p *cpuProbe) measureDelay(ctx context.Context, deadline time.Time) time.Du
 		mean.addSample(p.computeDelay(elapsedTime, readCPUTime()-startCPUTime), elapsedTime.Seconds())
 		runtime.Gosched() // A timer wakes its goroutine ahead of the run queue.
 		p.maxDelay = max(p.maxDelay, time.Since(startTime)-probeInterval)
+		p.stalls.addProbe(time.Now())
 	}
 	return mean.getValue()
 }

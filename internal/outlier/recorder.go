@@ -46,6 +46,7 @@ type Recorder struct {
 	report  Report
 
 	retransmittedAt time.Time
+	stalls          stallHistory
 }
 
 // RecordSync adds a write and fsync of the log.
@@ -59,11 +60,11 @@ func (r *Recorder) RecordRead(sizeBytes int, latency time.Duration) {
 	r.addSample(DiskRead, time.Duration(float64(latency)/unitCount), unitCount, float64(sizeBytes))
 }
 
-// RecordRoundTrip adds a call to peer that needs no work.
-func (r *Recorder) RecordRoundTrip(peer model.NodeID, latency time.Duration) {
+// RecordRoundTrip adds a call to peer that needs no work. peerDelay is at least the peer's GetRecentStall at its answer.
+func (r *Recorder) RecordRoundTrip(peer model.NodeID, latency, peerDelay time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.current.roundTrips = append(r.current.roundTrips, roundTrip{peer, min(latency, maxRoundTrip)})
+	r.current.roundTrips = append(r.current.roundTrips, roundTrip{peer, min(latency, maxRoundTrip), peerDelay})
 	if latency >= minRetransmissionDelay {
 		r.retransmittedAt = time.Now()
 	}

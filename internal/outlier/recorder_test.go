@@ -40,24 +40,27 @@ func TestReportHasOnlyRepeatedLatencies(t *testing.T) {
 
 func TestNetworkLatencyExcludesWaitsForACPU(t *testing.T) {
 	testCases := []struct {
-		name                             string
-		roundTripMillis                  []int // To each peer but one, which is always slow.
-		probeDelayMillis, expectedMillis int
+		name                                              string
+		roundTripMillis                                   []int // To each peer but one, which is always slow.
+		probeDelayMillis, peerDelayMillis, expectedMillis int
 	}{
-		{"healthy", []int{1, 1}, 0, 1},
-		{"busy peers", []int{1, 80}, 0, 1},
-		{"busy node", []int{90, 300}, 100, 1},
-		{"delay", []int{100, 110}, 0, 100},
-		{"packet loss", []int{1, 1, 1, 200}, 5, 51},
+		{"healthy", []int{1, 1}, 0, 0, 1},
+		{"busy peers", []int{1, 80}, 0, 0, 1},
+		{"busy node", []int{90, 300}, 100, 0, 1},
+		{"starved peers", []int{1, 1, 1, 300}, 5, 280, 1},
+		{"peers that are starved throughout", []int{90, 300}, 5, 100, 1},
+		{"delay", []int{100, 110}, 0, 0, 100},
+		{"packet loss", []int{1, 1, 1, 200}, 5, 5, 51},
 	}
 	for _, testCase := range testCases {
 		for _, peerCount := range []model.NodeID{2, 5, 23} {
 			var recorder Recorder
 			for range windowLength {
-				recorder.RecordRoundTrip(peerCount, time.Second)
+				recorder.RecordRoundTrip(peerCount, time.Second, 0)
 				for peer := range peerCount - 1 {
 					for _, latencyMillis := range testCase.roundTripMillis {
-						recorder.RecordRoundTrip(peer, time.Duration(latencyMillis)*time.Millisecond)
+						recorder.RecordRoundTrip(peer, time.Duration(latencyMillis)*time.Millisecond,
+							time.Duration(testCase.peerDelayMillis)*time.Millisecond)
 					}
 				}
 				recorder.endInterval(0, time.Duration(testCase.probeDelayMillis)*time.Millisecond)
@@ -65,6 +68,28 @@ func TestNetworkLatencyExcludesWaitsForACPU(t *testing.T) {
 			if actual := recorder.GetReport()[Network].Latency; int(actual.Milliseconds()) != testCase.expectedMillis {
 				t.Errorf("%s, peer_count=%d: latency=%s, expected %d ms", testCase.name, peerCount, actual, testCase.expectedMillis)
 			}
+		}
+	}
+}
+
+func TestRecentStallLastsUntilNoRoundTripCanIncludeIt(t *testing.T) {
+	var stalls stallHistory
+	startTime := time.Now()
+	expectStall := func(elapsed, expected time.Duration) {
+		t.Helper()
+		if actual := stalls.getRecent(startTime.Add(elapsed)); actual != expected {
+			t.Errorf("after elapsed=%s, stall=%s, expected %s", elapsed, actual, expected)
+		}
+	}
+	expectStall(0, 0)
+	stalls.addProbe(startTime)
+	const stall = 500 * time.Millisecond
+	expectStall(probeInterval+stall, stall) // A handler can run before the probe does.
+	for elapsed := probeInterval + stall; elapsed < stall+3*maxRoundTrip; elapsed += probeInterval {
+		if stalls.addProbe(startTime.Add(elapsed)); elapsed < stall+maxRoundTrip {
+			expectStall(elapsed, stall)
+		} else if elapsed > probeInterval+stall+2*maxRoundTrip {
+			expectStall(elapsed, 0)
 		}
 	}
 }

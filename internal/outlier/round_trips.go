@@ -14,14 +14,15 @@ const (
 	maxRoundTrip = time.Second
 	// minRetransmissionDelay is what a lost packet adds to a round trip, because TCP has no shorter timeout.
 	minRetransmissionDelay = 200 * time.Millisecond
-	// schedulingStepCount bounds how often one poll waits for a processor of this node.
+	// schedulingStepCount bounds how often one poll waits for a processor of one node.
 	schedulingStepCount = 4
 	sufficientPollCount = 60 // Per interval.
 )
 
 type roundTrip struct {
-	peer    model.NodeID
-	latency time.Duration
+	peer model.NodeID
+	// peerDelay is the longest time for which the peer can have delayed its answer at one step.
+	latency, peerDelay time.Duration
 }
 
 // NeedsMorePolls reports whether a packet has recently been lost. One poll per peer and second then gives too few samples
@@ -40,17 +41,17 @@ func combineRoundTrips(window []interval) {
 		var mean weightedMean
 		shortest := maxRoundTrip
 		for _, poll := range samples.roundTrips {
-			switch {
+			switch delay := max(samples.maxProbeDelay, poll.peerDelay); {
 			case !isCounted[poll.peer]:
-			case poll.latency >= max(minRetransmissionDelay, schedulingStepCount*samples.maxProbeDelay):
+			case poll.latency >= max(minRetransmissionDelay, schedulingStepCount*delay):
 				mean.addSample(poll.latency, 1)
 			default:
 				mean.addSample(0, 1)
-				shortest = min(shortest, poll.latency)
+				shortest = min(shortest, max(poll.latency-delay, min(poll.latency, time.Millisecond)))
 			}
 		}
 		if shortest < maxRoundTrip {
-			mean.sum += float64(max(shortest-samples.maxProbeDelay, min(shortest, time.Millisecond))) * mean.weight
+			mean.sum += float64(shortest) * mean.weight
 		}
 		window[index].latencies[Network] = mean
 	}
