@@ -38,7 +38,7 @@ because they are retained for only 2 minutes.
 | Agents reach the new cluster first | Restored sessions count as older than all others, so they supersede none. |
 | A million parts | The list has 60 MB, and takes 6.6 s to encode on a machine with a load average of 60 (`BenchmarkEncodeMillionParts`). Above 50,000 parts it is written once per point: 0.5 MB/s, or 0.4% of the uploads. Incremental lists would save that, but a backup would then be several objects with their own deletion rules. |
 
-Origins are not restored, because their delivery times are on the old cluster's lease clock. The time since the point is a stated loss.
+Origins are restored without their delivery times, which are on the old cluster's lease clock. At first they were omitted, and [alerts resolved](rule-evaluation.md#the-remaining-cases). The time since the point is a stated loss.
 
 ## Results
 

@@ -30,11 +30,39 @@ Late data still resolved alerts in three cases, which `test/alerting/late_data_t
 | A backup has alerts, but no origins without watermarks, so coverage listed nothing. | The loss itself is a late origin: for 2 minutes, or an hour while the alert's services have no origin. Lagging origins then continue the hold. | An hour for all: an alert that ended during the outage would fire for that long. |
 | Samples of incomplete evaluations stay low after the origin catches up. | An alert stores when it last depended on a late origin, and is held for its range over recorded series. | Evaluating again: a time has one result. Holding after any incomplete evaluation: some origin is always late. |
 
+### The remaining cases
+
+The last two choices above were timeouts that stood in for knowledge, and each had a case beyond its timeout. All three below resolved an alert in a test: the first after
+2 minutes, and the second with its hour shortened to 8 s.
+
+| Case | Chosen | Rejected |
+|---|---|---|
+| A sender reconnects over 2 minutes after a restore, and after another of its service. | The backup has the origins, so a restore is an outage like any other. They return as transfers without delivery times, for which coverage already had a rule from 0.2.0. | An hour for every alert: an ended one fires for that long, and a silent service is awaited for a day otherwise. Finding the senders in the rows: a scan for each alert, and lifecycle facts would end no wait. |
+| A range of over an hour has recorded samples that lacked data. | Before such an alert resolves, the recording rules are evaluated again for those times, into an overlay that is not stored, and the alert is evaluated on that. If this fails or exceeds 500,000 samples, the alert is held while its range has those times. | No limit on the hold: one removed pod would keep an alert over `[3d]` firing for 3 days. Replacing the recorded metric by a subquery: it reads the whole range, at other times. |
+| The alert's `job` or `instance` is that of a timely sender, but a recording rule has set it, or the other side of a join has. | For each selector, the syntax tree tells which of these labels reach the result unchanged, through all rules. Only those narrow the wait. | The pattern for `label_replace` in the alert's own text, extended to recording rules: it misses `and on ()`, which resolved first in the test. |
+
+A restore had once resolved the alerts of a sender with watermarks that had stalled before the backup. The test above repeated it, and the first guess was wrong: rules did run
+before the shards had the streams, which record logs now refuse, but the alert resolved 2 minutes later. Coverage identified a stream by its first log index, which all restored
+streams share. So it saw one signal of each source, and could call a window complete while another had stalled. It also took one new watermark of a shard's restored streams in each epoch.
+
 Results without an origin still reached the rollups. There, their delay made every investigation of a healthy fleet `inconclusive`: "unknown_service
 has stopped sending telemetry" (6 of 6, against 0 of 6 without rules). They are now only counted, under a key that count queries alone decode. Then 10 of 10 were `no_anomaly`, also after the rules were deleted.
 
 A wrong first guess: dependencies by metric name alone. With one group for each service, all 400 record the same names, so each waited for all
 others on one node. A selector now excludes the producers whose inputs require another value of one of its labels.
+
+## Templates
+
+`text/template` has no limits and cannot be interrupted. `{{ range 60 }}{{ $x = print $x $x }}{{ end }}` took all memory, past the check for loops over a number.
+
+| Option | Verdict |
+|---|---|
+| Refuse more patterns | Recursion, nested loops over labels and `printf` widths remain. |
+| A goroutine with a timeout, or a writer with a limit | The goroutine runs on, and variables grow without output. |
+| A process for each evaluation | Exact, but `query` needs a protocol. |
+| **Rewrite the syntax tree, so that each text, argument and result is charged to a budget** | Chosen. Only `printf` and the two regular expression functions can exceed their arguments by more than a constant, so they are charged in advance. Prometheus's `AlertingRule` accepts no functions, so 40 lines replace it. |
+
+A limit fails the rule, which keeps its alerts. As the text of a label, the failure would resolve one alert and fire another.
 
 ## Against Prometheus
 

@@ -24,7 +24,7 @@ const (
 
 // declaration is the state of a stream with declared watermarks, for one service of its source.
 type declaration struct {
-	firstIndex                                        uint64 // Identifies the stream within its source.
+	firstIndex                                        uint64 // See compareDeclarations.
 	sessionHash                                       uint64 // Zero unless isAnonymous.
 	watermark                                         int64
 	delivery, lateDelivery                            progress.Tick
@@ -40,6 +40,11 @@ func (s source) getDeclaration(stream *shard.Stream) declaration {
 		isAnonymous: stream.IsAnonymous,
 		isClosed:    stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
 	}
+}
+
+// compareDeclarations returns zero for two states of one stream of a source. Restored streams share their firstIndex.
+func compareDeclarations(a, b declaration) int {
+	return cmp.Or(cmp.Compare(a.firstIndex, b.firstIndex), cmp.Compare(a.signal, b.signal), cmp.Compare(a.sessionHash, b.sessionHash))
 }
 
 func (d *declaration) appendEncoded(buffer []byte) []byte {
@@ -308,12 +313,16 @@ func (l *changeLog) appendUpdates(changes []byte, partition int, logRange model.
 	countThrough := func(index uint64) int {
 		return sort.Search(len(l.updates), func(position int) bool { return l.updates[position].index > index })
 	}
-	isAppended := map[uint64]bool{} // By firstIndex.
+	type streamID struct {
+		source   *declaringSource
+		position int
+	}
+	isAppended := map[streamID]bool{}
 	for _, update := range slices.Backward(l.updates[countThrough(logRange.After):countThrough(logRange.Through)]) {
-		if !update.source.partitions[partition] || isAppended[update.state.firstIndex] {
+		if !update.source.partitions[partition] || isAppended[streamID{update.source, update.position}] {
 			continue
 		}
-		isAppended[update.state.firstIndex] = true
+		isAppended[streamID{update.source, update.position}] = true
 		for _, service := range update.source.services {
 			if shard.GetPartition(service.Name) == partition {
 				streams := update.source.streams

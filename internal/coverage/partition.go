@@ -2,7 +2,6 @@ package coverage
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -83,7 +82,7 @@ type instance struct {
 	hostLength   int
 	epoch        model.EpochNumber   // Of the view that created this copy.
 	origins      []progress.Progress // By signal, or nil without any.
-	declarations []declaration       // By firstIndex.
+	declarations []declaration       // Sorted by compareDeclarations.
 }
 
 // sharedMap is a map that is copied at the first write of each view.
@@ -144,10 +143,7 @@ func (i *instance) joinOrigin(signal model.Signal, added *progress.Progress) {
 }
 
 func (i *instance) setDeclaration(addedDeclaration declaration) {
-	index, exists := slices.BinarySearchFunc(i.declarations, addedDeclaration.firstIndex,
-		func(d declaration, index uint64) int {
-			return cmp.Compare(d.firstIndex, index)
-		})
+	index, exists := slices.BinarySearchFunc(i.declarations, addedDeclaration, compareDeclarations)
 	if i.declarations == nil {
 		i.declarations = make([]declaration, 0, model.SignalCount)
 	}

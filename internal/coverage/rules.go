@@ -19,8 +19,6 @@ const (
 	// maxWatermarkAge is the age of a watermark above which its stream lags. An agent holds its watermark back by
 	// LatenessBound for an idle application, and stops it for progress.ReorderBound after a restart.
 	maxWatermarkAge = LatenessBound + progress.ReorderBound + shard.MaxTimelyDelay
-	// maxTickSkew bounds the difference between the delivery times that two nodes assign at one moment.
-	maxTickSkew = 2 * time.Second
 	// LateRecordMemory is the time for which a late record shows that others can be late too.
 	LateRecordMemory = time.Hour
 )

@@ -189,7 +189,7 @@ func (v *partitionView) classifyOrigins(c *epochClock, member *instanceStatus, i
 // isSenderClosed reports whether the only sender of origin has closed its stream since the last delivery.
 func (v *partitionView) isSenderClosed(origin *progress.Progress) bool {
 	tick, exists := v.closures.values[origin.Sender]
-	return exists && origin.LastDelivery.Sub(tick) <= maxTickSkew
+	return exists && origin.LastDelivery.Sub(tick) <= progress.MaxTickSkew
 }
 
 // endOriginsOfDeclaringSenders ends each origin whose only sender has since delivered its service with watermarks. The

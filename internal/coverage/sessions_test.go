@@ -57,3 +57,32 @@ func TestSignalsOfAnAnonymousSessionAreOneProcess(t *testing.T) {
 		{"it restarts without logs", []sender{endedTraces, otherLogs, newTraces}, 2130, stopped},
 	})
 }
+
+// The streams of a backup have one FirstIndex.
+func TestRestoredStreamsAreDistinct(t *testing.T) {
+	newSession := func(session string, last int) sender {
+		return newDeclaring("a", model.Logs, 0, last).with(func(s *sender) { s.session, s.isAnonymous = session, true })
+	}
+	logs, metrics := newDeclaring("a", model.Logs, 0, endOfTests), newDeclaring("a", model.Metrics, 0, endOfTests)
+	for name, testCase := range map[string]struct {
+		senders  []sender
+		expected string
+	}{
+		"signals":  {[]sender{newDeclaring("a", model.Logs, 0, 1900), metrics}, "metrics:covered logs:lagging@1900 lagging(a@1900)"},
+		"sources":  {[]sender{logs, newDeclaring("b", model.Logs, 0, endOfTests)}, "logs:covered"},
+		"sessions": {[]sender{newSession("1", 1900), newSession("2", endOfTests)}, "logs:unaccounted@1900 unaccounted(a@1900)"},
+	} {
+		histories := buildLogs(testCase.senders)
+		const restoredCount = 10
+		log := &histories[0]
+		log.Base, log.Headers = log.Base.Advance(log.Headers, restoredCount), log.Headers[restoredCount:]
+		for _, stream := range log.Base.Streams {
+			stream.FirstIndex = 1
+		}
+		cluster := newTestCluster(t, 3, histories)
+		coverages := getWindowCoverage(t, cluster.services[1], cluster.sealEpoch(getTime(2100)), "ledger")
+		if actual := formatCoverage(coverages); actual != testCase.expected {
+			t.Errorf("%s: coverage is %q, expected %q", name, actual, testCase.expected)
+		}
+	}
+}

@@ -22,6 +22,8 @@ const (
 	PeriodDuration = periodTicks * time.Second
 	// MaxRecordDelay is the age of an arriving record up to which it keeps every lateness bound.
 	MaxRecordDelay = 50 * time.Second
+	// MaxTickSkew bounds the difference between the delivery times that two nodes assign at one moment.
+	MaxTickSkew = 2 * time.Second
 )
 
 // Tick is a time on the catalog's lease clock, in seconds.
@@ -85,6 +87,12 @@ func shiftBitmaps(slots, seconds uint64, earlierTime, laterTime int64) (shiftedS
 	const slotSeconds = uint32(slotDuration / time.Second)
 	earlier, later := toSecond(earlierTime), toSecond(laterTime)
 	return slots << (later/slotSeconds - earlier/slotSeconds), seconds << (later - earlier)
+}
+
+// ClearDeliveries removes the times of the lease clock, which mean nothing in another cluster. The age of NewestTime then
+// counts as the time since the last delivery.
+func (p *Progress) ClearDeliveries() {
+	p.FirstDelivery, p.LastDelivery, p.LateDelivery, p.earlierSeconds = 0, 0, 0, [periodCount]uint32{}
 }
 
 // IsZero reports whether p has no batch.

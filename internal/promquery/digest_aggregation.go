@@ -19,7 +19,7 @@ func (e *evaluation) canUseDigests(s *seriesExpression) bool {
 		return false
 	}
 	return s.call != nil && s.steps.count() == 1 && (s.call.Func.Name == "rate" || s.call.Func.Name == "increase") &&
-		len(e.reader.overlay.selectSamples(s.selector.LabelMatchers)) == 0
+		len(e.reader.overlay.selectMetrics(s.selector.LabelMatchers)) == 0
 }
 
 // aggregateDigests returns the groups of streamSeries with a.aggregatePartition, in other partitions. It returns

@@ -63,7 +63,7 @@ func (r *Reader) loadSeries(
 	if err != nil {
 		return nil, storageError{err}
 	}
-	return applyOverlay(series, r.overlay.selectSamples(matchers)), nil
+	return applyOverlay(series, r.overlay.selectMetrics(matchers)), nil
 }
 
 // maxLabelOrderedCount is the number of series above which they are ordered by hash, which needs no labels.

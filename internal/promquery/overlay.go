@@ -1,37 +1,57 @@
 package promquery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/epochstore/epochstore/internal/model"
 )
 
-// Overlay has, by metric name, samples that are not stored yet: the results of the earlier rules of a group.
-type Overlay map[string][]promql.Sample
+// Overlay has, by metric name, samples that are not stored: the results of the earlier rules of a group, or corrections.
+type Overlay map[string]overlaidMetric
+
+type overlaidMetric struct {
+	samples  []promql.Sample
+	replaced model.TimeRange // The stored samples of these times, in milliseconds, are hidden.
+}
 
 // Add adds samples, which can be staleness markers.
 func (o Overlay) Add(samples []promql.Sample) {
 	for _, added := range samples {
 		name := added.Metric.Get(nameLabel)
-		o[name] = append(o[name], added)
+		o[name] = overlaidMetric{append(o[name].samples, added), o[name].replaced}
 	}
 }
 
-func (o Overlay) selectSamples(matchers []*labels.Matcher) (selected []promql.Sample) {
-	requiredName := findRequiredValue(matchers, nameLabel)
-	for name, samples := range o {
+// Replace hides the stored samples of the metric name during steps, and adds samples before those that o has. It does not
+// affect a shallow copy of o.
+func (o Overlay) Replace(name string, steps Steps, samples []promql.Sample) {
+	replaced := o[name].replaced.Union(model.TimeRange{Start: steps.Start, End: steps.End + 1})
+	o[name] = overlaidMetric{slices.Concat(samples, o[name].samples), replaced}
+}
+
+// selectMetrics returns the metrics whose series matchers can select, with only the samples that match.
+func (o Overlay) selectMetrics(matchers []*labels.Matcher) Overlay {
+	requiredName, selected := findRequiredValue(matchers, nameLabel), Overlay{}
+	for name, metric := range o {
 		if requiredName != "" && name != requiredName {
 			continue
 		}
-		for _, candidate := range samples {
+		result := overlaidMetric{replaced: metric.replaced}
+		for _, candidate := range metric.samples {
 			if !slices.ContainsFunc(matchers, func(matcher *labels.Matcher) bool {
 				return !matcher.Matches(candidate.Metric.Get(matcher.Name))
 			}) {
-				selected = append(selected, candidate)
+				result.samples = append(result.samples, candidate)
 			}
+		}
+		if len(result.samples) > 0 || !result.replaced.IsEmpty() {
+			selected[name] = result
 		}
 	}
 	return selected
@@ -40,24 +60,28 @@ func (o Overlay) selectSamples(matchers []*labels.Matcher) (selected []promql.Sa
 // SetOverlay makes Evaluate read overlay as if it were stored.
 func (r *Reader) SetOverlay(overlay Overlay) { r.overlay = overlay }
 
-// applyOverlay returns series with samples, sorted by labels. Of several samples of one series, the first counts.
-func applyOverlay(series []storage.Series, samples []promql.Sample) []storage.Series {
-	if len(samples) == 0 {
+// applyOverlay returns series with overlay, sorted by labels. Of several samples of one series and time, the first counts.
+func applyOverlay(series []storage.Series, overlay Overlay) []storage.Series {
+	if len(overlay) == 0 {
 		return series
 	}
-	result, byLabels := make([]storage.Series, 0, len(series)), make(map[string]*overlaidSeries, len(samples))
-	for _, added := range samples {
-		if key := string(added.Metric.Bytes(nil)); byLabels[key] == nil {
-			byLabels[key] = &overlaidSeries{added: added}
-			result = append(result, byLabels[key])
+	result, byLabels := make([]storage.Series, 0, len(series)), map[string]*overlaidSeries{}
+	var key []byte
+	findSeries := func(seriesLabels labels.Labels) *overlaidSeries {
+		if key = seriesLabels.Bytes(key); byLabels[string(key)] == nil {
+			added := &overlaidSeries{labels: seriesLabels}
+			added.replaced, byLabels[string(key)], result = overlay[seriesLabels.Get(nameLabel)].replaced, added, append(result, added)
+		}
+		return byLabels[string(key)]
+	}
+	for _, metric := range overlay {
+		for _, added := range metric.samples {
+			overlaid := findSeries(added.Metric)
+			overlaid.samples = append(overlaid.samples, added)
 		}
 	}
 	for _, stored := range series {
-		if overlaid := byLabels[string(stored.Labels().Bytes(nil))]; overlaid != nil {
-			overlaid.stored = stored
-		} else {
-			result = append(result, stored)
-		}
+		findSeries(stored.Labels()).stored = stored
 	}
 	slices.SortFunc(result, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	return result
@@ -65,28 +89,31 @@ func applyOverlay(series []storage.Series, samples []promql.Sample) []storage.Se
 
 // overlaidSeries implements storage.Series.
 type overlaidSeries struct {
+	overlaidMetric
+	labels labels.Labels
 	stored storage.Series // Nil for a new series.
-	added  promql.Sample
 }
 
-func (s *overlaidSeries) Labels() labels.Labels { return s.added.Metric }
+func (s *overlaidSeries) Labels() labels.Labels { return s.labels }
 
 func (s *overlaidSeries) Iterator(buffer chunkenc.Iterator) chunkenc.Iterator {
 	iterator := resetIterator(buffer)
 	if s.stored != nil {
 		iterator = s.stored.Iterator(iterator).(*sampleIterator)
 	}
-	index, exists := slices.BinarySearchFunc(iterator.samples, s.added.T, func(stored sample, timeMillis int64) int {
-		return int(stored.time - timeMillis)
+	samples := slices.DeleteFunc(iterator.samples, func(stored sample) bool {
+		return s.replaced.Start <= stored.time && stored.time < s.replaced.End
 	})
-	if !exists {
-		added := sample{time: s.added.T, value: s.added.F}
-		if s.added.H != nil {
-			added.histogram = s.added.H.Copy()
+	for _, source := range s.samples {
+		added := sample{time: source.T, value: source.F}
+		if source.H != nil {
+			added.histogram = source.H.Copy()
 		}
-		iterator.samples = slices.Insert(iterator.samples, index, added)
-		setCounterResetHints(iterator.samples)
+		samples = append(samples, added)
 	}
+	slices.SortStableFunc(samples, func(a, b sample) int { return cmp.Compare(a.time, b.time) })
+	iterator.samples = slices.CompactFunc(samples, func(a, b sample) bool { return a.time == b.time })
+	setCounterResetHints(iterator.samples)
 	return iterator
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
 
@@ -32,8 +33,8 @@ type alert struct {
 	LastTrueAt   int64
 	FirstFalseAt int64    `cbor:",omitempty"`
 	WaitingFor   []string `cbor:",omitempty"` // The late origins that keep the state.
-	// IncompleteAt is the last time at which a late origin can have affected the recorded series that the alert reads.
-	IncompleteAt int64 `cbor:",omitempty"`
+	// IncompleteTimes has the times, in nanoseconds, at which the recorded series that the alert reads can lack late data.
+	IncompleteTimes model.TimeRange `cbor:",omitzero"`
 }
 
 func (a *alert) getState() rules.AlertState {
@@ -47,24 +48,20 @@ func (a *alert) getState() rules.AlertState {
 	}
 }
 
-// advanceAlerts returns the alerts of rule at timeMillis, sorted by labels. The condition is true for active.
-// holdAlerts gets the unresolved alerts, and sets WaitingFor of those whose condition is false.
+// advanceAlerts returns the alerts of rule at timeMillis, sorted by labels. It takes over active, the
+// result of expandAlerts. holdAlerts gets the unresolved alerts, and sets WaitingFor of those whose condition is false.
 func advanceAlerts(
-	rule *rulefile.Rule, previous []alert, active []*rules.Alert, timeMillis int64, holdAlerts func([]*alert),
+	rule *rulefile.Rule, previous []alert, active map[string]*alert, timeMillis int64, holdAlerts func([]*alert),
 ) (next []alert) {
 	byLabels := make(map[string]*alert, len(previous))
 	for _, current := range previous {
-		byLabels[labels.FromMap(current.Labels).String()] = &current
+		byLabels[formatAlertKey(&current)] = &current
 	}
-	for _, source := range active {
-		key := source.Labels.String()
-		current := &alert{
-			Labels: source.Labels.Map(), Annotations: source.Annotations.Map(), Value: source.Value,
-			ActiveAt: timeMillis, LastTrueAt: timeMillis,
-		}
+	for key, current := range active {
+		current.ActiveAt, current.LastTrueAt = timeMillis, timeMillis
 		var firedAt int64
 		if earlier, exists := byLabels[key]; exists && earlier.ResolvedAt == 0 {
-			current.ActiveAt, current.IncompleteAt, firedAt = earlier.ActiveAt, earlier.IncompleteAt, earlier.FiredAt
+			current.ActiveAt, current.IncompleteTimes, firedAt = earlier.ActiveAt, earlier.IncompleteTimes, earlier.FiredAt
 		}
 		if timeMillis-current.ActiveAt >= time.Duration(rule.For).Milliseconds() {
 			current.FiredAt = cmp.Or(firedAt, timeMillis)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -110,22 +109,12 @@ func (e *evaluation) evaluateRule(ctx context.Context, rule *rulefile.Rule, prev
 	if err != nil {
 		return result, err
 	}
-	// Prometheus's rules get the result of the expression, which can be LogQL. Only their templates run queries.
-	placeholder := &parser.StringLiteral{}
-	runQuery := func(ctx context.Context, text string, queryTime time.Time) (promql.Vector, error) {
-		if text == placeholder.String() {
-			return samples, nil
-		}
-		return e.runPromQL(ctx, text, queryTime)
-	}
-	switch {
-	case rule.Record != "":
-		samples, err = rules.NewRecordingRule(rule.Record, placeholder, labels.FromMap(rule.Labels)).
-			Eval(ctx, e.group.QueryOffset, e.time, runQuery, nil, e.group.Limit)
-	case len(samples) > maxRuleAlertCount:
-		err = fmt.Errorf("the rule has alert_count=%d, above the limit %d", len(samples), maxRuleAlertCount)
-	default:
-		result.Alerts, err = e.computeAlerts(ctx, rule, placeholder, runQuery, previous.Alerts)
+	if rule.Record != "" { // Prometheus's rule gets the result of the expression, which can be LogQL.
+		getResult := func(context.Context, string, time.Time) (promql.Vector, error) { return samples, nil }
+		samples, err = rules.NewRecordingRule(rule.Record, &parser.StringLiteral{}, labels.FromMap(rule.Labels)).
+			Eval(ctx, e.group.QueryOffset, e.time, getResult, nil, e.group.Limit)
+	} else {
+		result.Alerts, err = e.computeAlerts(ctx, rule, samples, previous.Alerts)
 		samples = buildAlertSamples(result.Alerts, e.getQueryTime().UnixMilli())
 	}
 	if err != nil {
@@ -138,16 +127,13 @@ func (e *evaluation) evaluateRule(ctx context.Context, rule *rulefile.Rule, prev
 	return result, err
 }
 
-func (e *evaluation) computeAlerts(
-	ctx context.Context, rule *rulefile.Rule, expression parser.Expr, runQuery rules.QueryFunc, previous []alert,
-) (_ []alert, err error) {
-	expander := rules.NewAlertingRule(rule.Alert, expression, 0, 0, labels.FromMap(rule.Labels), labels.FromMap(rule.Annotations),
-		labels.FromMap(e.options.Config.ExternalLabels), e.sender.externalURL.String(), false, slog.New(slog.DiscardHandler))
-	if _, err := expander.Eval(ctx, e.group.QueryOffset, e.time, runQuery, e.sender.externalURL, e.group.Limit); err != nil {
+func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, samples promql.Vector, previous []alert) ([]alert, error) {
+	active, err := e.expandAlerts(ctx, rule, samples)
+	if err != nil {
 		return nil, err
 	}
 	finder := lateOriginFinder{evaluation: e, rule: rule}
-	alerts := advanceAlerts(rule, previous, expander.ActiveAlerts(), e.time.UnixMilli(), func(unresolved []*alert) {
+	alerts := advanceAlerts(rule, previous, active, e.time.UnixMilli(), func(unresolved []*alert) {
 		err = finder.holdAlerts(ctx, unresolved)
 	})
 	return alerts, err
@@ -186,18 +172,25 @@ func (e *evaluation) runRuleQuery(ctx context.Context, rule *rulefile.Rule) (sam
 	return samples, err
 }
 
-func (e *evaluation) runPromQL(ctx context.Context, text string, queryTime time.Time) (samples promql.Vector, _ error) {
+func (e *evaluation) runPromQL(ctx context.Context, text string, queryTime time.Time) (samples promql.Vector, err error) {
+	err = e.evaluatePromQL(ctx, text, promquery.Steps{Start: queryTime.UnixMilli(), End: queryTime.UnixMilli()}, func(result parser.Value) {
+		samples = copySamples(result, queryTime)
+	})
+	return samples, err
+}
+
+// evaluatePromQL calls use with the result, which is valid only during that call.
+func (e *evaluation) evaluatePromQL(ctx context.Context, text string, steps promquery.Steps, use func(parser.Value)) error {
 	release, err := promquery.ReserveRegexMemory(ctx, []string{text})
 	defer release()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	err = e.useReader(ctx, func(reader *promquery.Reader) error {
-		result, _, err := reader.Evaluate(ctx, text, promquery.Steps{Start: queryTime.UnixMilli(), End: queryTime.UnixMilli()}, 0)
-		samples = copySamples(result, queryTime)
+	return e.useReader(ctx, func(reader *promquery.Reader) error {
+		result, _, err := reader.Evaluate(ctx, text, steps, 0)
+		use(result)
 		return err
 	})
-	return samples, err
 }
 
 func (e *evaluation) useReader(ctx context.Context, read func(*promquery.Reader) error) error {

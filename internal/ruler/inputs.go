@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -45,6 +46,10 @@ func (s *serviceScope) contains(signal model.Signal, service string) bool {
 	return s[signal].isAll || slices.Contains(s[signal].services, service)
 }
 
+func (s *serviceScope) isEmpty() bool {
+	return !slices.ContainsFunc(model.Signals[:], func(signal model.Signal) bool { return s[signal].isAll || len(s[signal].services) > 0 })
+}
+
 // listServices returns the sorted services of all signals, or nil for all services.
 func (s *serviceScope) listServices() (services []string) {
 	for _, entry := range s {
@@ -78,6 +83,9 @@ type inputWait struct {
 
 // poll returns the inputs under the newest epoch, or a positive delay before the next call.
 func (w *inputWait) poll(ctx context.Context) (result inputs, delay time.Duration, err error) {
+	if err := w.options.Log.CheckRestore(); err != nil { // Only the epochs after a restore have its origins.
+		return result, 0, err
+	}
 	if result.snapshot, err = w.options.Control.ResolveSnapshot(ctx, w.group.tenant, ""); err != nil {
 		return result, 0, err
 	}
@@ -139,6 +147,24 @@ func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfal
 		}
 	}
 	return time.Duration(queryTime + 1 - coveredTime) // A query includes its own time.
+}
+
+// checkLosses adds the recent restores and recoveries to result, and returns the time up to which they permit coverage.
+func (w *inputWait) checkLosses(result *inputs, queryTime int64) (coveredTime int64) {
+	state, coveredTime := w.options.Control.State(), int64(math.MaxInt64)
+	for _, loss := range state.ListLosses(result.snapshot.Epoch, w.group.tenant) {
+		if queryTime < loss.End {
+			coveredTime = min(coveredTime, loss.Start)
+		}
+		origin := lateOrigin{name: "the records that a restore or recovery has lost", stop: model.TimeRange{End: loss.End}, loss: loss}
+		if loss.Start != state.GetRestoredThrough() { // Unlike a backup, a recovered shard can lack its origins too.
+			origin.loss.End = math.MaxInt64
+		}
+		if queryTime-int64(coverage.StopHorizon) < loss.End {
+			result.lateOrigins = append(result.lateOrigins, origin)
+		}
+	}
+	return coveredTime
 }
 
 type coverageKey struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -27,7 +28,8 @@ type lateOrigin struct {
 	stop    model.TimeRange // Contains the time through which it has delivered.
 	// isLagging means that it can deliver later times, and still lack those of later evaluations.
 	isLagging bool
-	loss      model.TimeRange // Set only for forgottenOriginsName.
+	// loss is set for the records that a restore or recovery has lost. They matter while a rule's window reaches loss.End.
+	loss model.TimeRange
 }
 
 func newUnscopedOrigin(name string) lateOrigin { return lateOrigin{name: name, stop: model.AllTime} }
@@ -80,6 +82,7 @@ func (i *inputs) addLateOrigins(origins []lateOrigin) {
 type lateOriginFinder struct {
 	*evaluation
 	rule    *rulefile.Rule
+	window  inputWindow
 	sources []selectorSources
 }
 
@@ -91,70 +94,91 @@ type selectorSources struct {
 	timelyInstances []string
 }
 
-// holdAlerts sets WaitingFor of each of unresolved whose condition is false. Recorded samples are never corrected, so
-// those that lack an origin hold an alert until they have left its window, for at most coverage.StopHorizon.
+// holdAlerts sets WaitingFor of each of unresolved whose condition is false.
 func (f *lateOriginFinder) holdAlerts(ctx context.Context, unresolved []*alert) error {
 	if len(unresolved) == 0 {
 		return nil
 	}
-	recorded := f.group.set.computeRecordedWindow(f.rule, map[*rulefile.Rule]recordedWindow{})
-	alerts := slices.DeleteFunc(unresolved, func(current *alert) bool { return current.FirstFalseAt == 0 && !recorded.hasRange })
+	f.window = f.group.set.computeInputWindow(f.rule, map[*rulefile.Rule]inputWindow{})
+	alerts := slices.DeleteFunc(unresolved, func(current *alert) bool { return current.FirstFalseAt == 0 && !f.window.hasRecordedRange })
 	if len(alerts) > 0 && len(f.lateOrigins) > 0 {
 		if err := f.loadSources(ctx, alerts); err != nil {
 			return err
 		}
 	}
 	for _, current := range alerts {
-		names := f.listOrigins(ctx, current)
-		if len(names) > 0 && recorded.duration > 0 {
-			current.IncompleteAt = f.time.UnixMilli()
-		} else if f.time.Sub(time.UnixMilli(current.IncompleteAt)) <= min(recorded.duration+f.group.Interval, coverage.StopHorizon) {
-			// A recording rule can have been incomplete until the evaluation after IncompleteAt, one Interval later.
-			names = append(names, "recorded samples that lack late data")
+		names, firstStop := f.listOrigins(current)
+		if len(names) > 0 && f.window.recorded > 0 {
+			// A recording rule can be incomplete until the next evaluation.
+			current.IncompleteTimes = current.IncompleteTimes.Union(
+				model.TimeRange{Start: firstStop, End: f.getQueryTime().Add(f.group.Interval).UnixNano()})
 		}
 		if current.FirstFalseAt != 0 {
 			current.WaitingFor = names
 		}
 	}
+	f.holdCorrectedAlerts(ctx, alerts)
 	return nil
 }
 
-// listOrigins returns the names of the origins whose missing records can affect the condition of current. Those
-// stopped after the start of its first true window and before it became false, or have lagged since.
-func (f *lateOriginFinder) listOrigins(ctx context.Context, current *alert) (names []string) {
-	scope, window := f.findScope(current)
+// holdCorrectedAlerts holds those of alerts that would resolve only because recorded samples lack data that came late.
+func (f *lateOriginFinder) holdCorrectedAlerts(ctx context.Context, alerts []*alert) {
+	var times model.TimeRange
+	oldestTime := f.getQueryTime().Add(-f.window.recorded).UnixNano()
+	alerts = slices.DeleteFunc(alerts, func(current *alert) bool {
+		return current.FirstFalseAt == 0 || len(current.WaitingFor) > 0 || current.IncompleteTimes.End <= max(oldestTime, 0)
+	})
+	for _, current := range alerts {
+		times = times.Union(current.IncompleteTimes)
+	}
+	if len(alerts) == 0 {
+		return
+	}
+	corrected, err := f.expandCorrectedAlerts(ctx, f.rule, time.Unix(0, max(times.Start, oldestTime)), time.Unix(0, times.End))
+	for _, current := range alerts {
+		const name = "recorded samples that lack late data"
+		if err != nil {
+			current.WaitingFor = []string{fmt.Sprintf("%s (%.200s)", name, err)}
+		} else if corrected[formatAlertKey(current)] != nil {
+			current.WaitingFor = []string{name}
+		}
+	}
+}
+
+// listOrigins returns the names of the origins whose missing records can affect the condition of current, and the first time
+// that those can lack. They stopped after the start of its first true window and before it became false, or have lagged since.
+func (f *lateOriginFinder) listOrigins(current *alert) (names []string, firstStop int64) {
+	scope := f.findScope(current)
 	relevantTimes := model.TimeRange{
-		Start: time.UnixMilli(current.ActiveAt).Add(-f.group.QueryOffset - window).UnixNano(),
+		Start: time.UnixMilli(current.ActiveAt).Add(-f.group.QueryOffset - f.window.raw).UnixNano(),
 		End:   time.UnixMilli(cmp.Or(current.FirstFalseAt, f.time.UnixMilli())).Add(-f.group.QueryOffset).UnixNano(),
 	}
-	awaitsForgottenOrigins := slices.Contains(current.WaitingFor, forgottenOriginsName) // Any lagging origin can be one.
+	firstStop = math.MaxInt64
 	for _, origin := range f.lateOrigins {
-		if origin.name == forgottenOriginsName && !f.canLackForgottenOrigin(ctx, origin.loss, scope, window) {
+		if !origin.loss.IsEmpty() && (scope.isEmpty() || origin.loss.End <= f.getQueryTime().Add(-f.window.raw).UnixNano()) {
 			continue
 		}
 		if (origin.service == "" || scope.contains(origin.signal, origin.service)) &&
-			(origin.stop.Overlaps(relevantTimes) ||
-				origin.isLagging && (awaitsForgottenOrigins || slices.Contains(current.WaitingFor, origin.name))) {
-			names = append(names, origin.name)
+			(origin.stop.Overlaps(relevantTimes) || origin.isLagging && slices.Contains(current.WaitingFor, origin.name)) {
+			names, firstStop = append(names, origin.name), min(firstStop, max(origin.stop.Start, relevantTimes.Start))
 		}
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	return slices.Clone(names[:min(len(names), maxAwaitedOriginCount)])
+	return slices.Clone(names[:min(len(names), maxAwaitedOriginCount)]), firstStop
 }
 
 func (f *lateOriginFinder) loadSources(ctx context.Context, alerts []*alert) error {
-	queryTime := f.getQueryTime()
-	oldestStop := queryTime.UnixNano()
+	oldestStop := f.getQueryTime().UnixNano()
 	for _, origin := range f.lateOrigins {
-		if oldestStop = min(oldestStop, origin.stop.End); origin.name == forgottenOriginsName {
+		if oldestStop = min(oldestStop, origin.stop.End); !origin.loss.IsEmpty() {
 			oldestStop = min(oldestStop, origin.loss.Start)
 		}
 	}
+	startTime := time.Unix(0, oldestStop).Add(-max(f.window.raw, rulefile.LookbackDelta))
 	for _, selector := range f.group.set.listInputs(f.rule) {
 		source := selectorSources{Selector: selector}
 		if selector.Signal == model.Metrics {
-			startTime := time.Unix(0, oldestStop).Add(-max(selector.Window, rulefile.LookbackDelta))
 			if err := f.useReader(ctx, func(reader *promquery.Reader) (err error) {
 				source.jobs, err = reader.ListLabelValues(ctx, f.newSelection(startTime, selector.Matchers), jobLabel)
 				return err
@@ -175,24 +199,22 @@ func (f *lateOriginFinder) newSelection(startTime time.Time, matchers []*labels.
 	}
 }
 
-// getInputLabel returns the label name of current, or "" if the rule can set it.
-func (f *lateOriginFinder) getInputLabel(current *alert, name string) string {
-	if _, isFixed := f.rule.Labels[name]; isFixed || f.rule.CreatesLabels {
+// getInputLabel returns the value of the label name in all series of selector on which current depends, or "".
+func getInputLabel(current *alert, selector rulefile.Selector, name string) string {
+	if !selector.KeptLabels.Contains(name) {
 		return ""
 	}
 	return current.Labels[name]
 }
 
-// findScope returns the services on which current depends, and the longest window. The job, instance or service_name of
-// an alert narrows them.
-func (f *lateOriginFinder) findScope(current *alert) (scope serviceScope, window time.Duration) {
-	getLabel := func(name string) string { return f.getInputLabel(current, name) }
-	hasLabel := func(sortedValues []string, name string) bool {
-		_, exists := slices.BinarySearch(sortedValues, getLabel(name))
-		return exists
-	}
+// findScope returns the services on which current depends. The job, instance or service_name of an alert narrows them.
+func (f *lateOriginFinder) findScope(current *alert) (scope serviceScope) {
 	for _, source := range f.sources {
-		window = max(window, source.Window)
+		getLabel := func(name string) string { return getInputLabel(current, source.Selector, name) }
+		hasLabel := func(sortedValues []string, name string) bool {
+			_, exists := slices.BinarySearch(sortedValues, getLabel(name))
+			return exists
+		}
 		switch services := listSelectedServices(source.Selector); {
 		case hasLabel(source.timelyInstances, instanceLabel):
 		case source.Signal == model.Logs && services == nil && getLabel(serviceLabel) != "":
@@ -208,5 +230,5 @@ func (f *lateOriginFinder) findScope(current *alert) (scope serviceScope, window
 			}
 		}
 	}
-	return scope, window
+	return scope
 }

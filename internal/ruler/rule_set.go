@@ -100,20 +100,25 @@ func (s *ruleSet) listProducers(selectors ...rulefile.Selector) (result []produc
 	return result
 }
 
-// listInputs returns the selectors of rules, with each one of a recorded metric replaced by those of its rules.
+// listInputs returns the selectors of rules, with each one of a recorded metric replaced by those of its rules. Their
+// KeptLabels hold through all those rules.
 func (s *ruleSet) listInputs(rules ...*rulefile.Rule) (inputs []rulefile.Selector) {
-	isVisited := map[*rulefile.Rule]bool{}
-	var visit func(rule *rulefile.Rule, outerWindow time.Duration)
-	visit = func(rule *rulefile.Rule, outerWindow time.Duration) {
-		if isVisited[rule] {
+	type visitKey struct {
+		rule       *rulefile.Rule
+		keptLabels rulefile.OriginLabels
+	}
+	isVisited := map[visitKey]bool{}
+	var visit func(rule *rulefile.Rule, keptLabels rulefile.OriginLabels)
+	visit = func(rule *rulefile.Rule, keptLabels rulefile.OriginLabels) {
+		if isVisited[visitKey{rule, keptLabels}] {
 			return
 		}
-		isVisited[rule] = true
+		isVisited[visitKey{rule, keptLabels}] = true
 		for _, selector := range rule.Selectors {
-			selector.Window += outerWindow
+			selector.KeptLabels &= keptLabels &^ rule.GetFixedLabels()
 			sources := s.listProducers(selector)
 			for _, source := range sources {
-				visit(source.rule, selector.Window)
+				visit(source.rule, selector.KeptLabels)
 			}
 			if len(sources) == 0 {
 				inputs = append(inputs, selector)
@@ -121,29 +126,32 @@ func (s *ruleSet) listInputs(rules ...*rulefile.Rule) (inputs []rulefile.Selecto
 		}
 	}
 	for _, rule := range rules {
-		visit(rule, 0)
+		visit(rule, rulefile.AllOriginLabels)
 	}
 	return inputs
 }
 
-// recordedWindow is the time for which the samples of one evaluation of recording rules can affect a rule.
-type recordedWindow struct {
-	duration time.Duration
-	hasRange bool // The rule depends on recorded samples before the newest.
+// inputWindow is the time for which data can affect a rule.
+type inputWindow struct {
+	raw              time.Duration // For the records of senders, also through recording rules.
+	recorded         time.Duration // For the samples of one evaluation of recording rules.
+	hasRecordedRange bool          // The rule depends on recorded samples before the newest.
 }
 
-// computeRecordedWindow memoizes its results in byRule, which also ends cycles.
-func (s *ruleSet) computeRecordedWindow(rule *rulefile.Rule, byRule map[*rulefile.Rule]recordedWindow) recordedWindow {
+// computeInputWindow memoizes its results in byRule, which also ends cycles.
+func (s *ruleSet) computeInputWindow(rule *rulefile.Rule, byRule map[*rulefile.Rule]inputWindow) inputWindow {
 	window, isVisited := byRule[rule]
 	if isVisited {
 		return window
 	}
 	byRule[rule] = window
 	for _, selector := range rule.Selectors {
+		window.raw = max(window.raw, selector.Window)
 		for _, source := range s.listProducers(selector) {
-			upstream := s.computeRecordedWindow(source.rule, byRule)
-			window.duration = max(window.duration, selector.Range+source.group.Interval+upstream.duration)
-			window.hasRange = window.hasRange || upstream.hasRange || selector.Range > 0
+			upstream := s.computeInputWindow(source.rule, byRule)
+			window.raw = max(window.raw, selector.Window+upstream.raw)
+			window.recorded = max(window.recorded, selector.Range+source.group.Interval+upstream.recorded)
+			window.hasRecordedRange = window.hasRecordedRange || upstream.hasRecordedRange || selector.Range > 0
 		}
 	}
 	byRule[rule] = window

@@ -24,7 +24,7 @@ func (f *lateOriginFinder) listTimelyInstances(
 ) []string {
 	patterns, firstActiveAt := map[string]bool{}, f.time.UnixMilli()
 	for _, current := range alerts {
-		if instance := f.getInputLabel(current, instanceLabel); instance != "" {
+		if instance := getInputLabel(current, selector, instanceLabel); instance != "" {
 			patterns[regexp.QuoteMeta(instance)], firstActiveAt = true, min(firstActiveAt, current.ActiveAt)
 		}
 	}
@@ -33,7 +33,7 @@ func (f *lateOriginFinder) listTimelyInstances(
 		return nil
 	}
 	queryTime, matchers := f.getQueryTime(), append(slices.Clip(selector.Matchers), matcher)
-	lookbackDelta := min(queryTime.Sub(startTime), f.time.Sub(time.UnixMilli(firstActiveAt))+selector.Window+time.Millisecond)
+	lookbackDelta := min(queryTime.Sub(startTime), f.time.Sub(time.UnixMilli(firstActiveAt))+f.window.raw+time.Millisecond)
 	timelySeries, isTimely := seriesSet{}, map[string]bool{}
 	if err := f.useReader(ctx, func(reader *promquery.Reader) error {
 		labelSets, err := reader.ListSeries(ctx, f.newSelection(queryTime, matchers))

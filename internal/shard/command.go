@@ -119,7 +119,8 @@ func (m *Manager) handleCommand(ctx context.Context, request commandRequest) (ui
 	if err != nil {
 		return 0, err
 	}
-	if err := r.checkTransfers(request.Command.Transfers); err != nil {
+	// A restore must finish, and the next spill enforces the limit.
+	if err := r.checkTransfers(request.Command.Transfers); err != nil && request.Command.RestoredStreams == nil {
 		return 0, err
 	}
 	return r.commitCommand(ctx, &request.Command)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 const (
@@ -25,15 +26,10 @@ type RestoredStreams struct {
 	CatalogIndex uint64 `cbor:"2,keyasint"`
 }
 
-// EncodeForBackup returns the streams of t. It omits the origins, whose delivery times are on this cluster's lease
-// clock.
+// EncodeForBackup returns the streams and origins of t.
 func (t *Table) EncodeForBackup() []byte {
 	table := NewTable()
-	table.spilledIndexTime, table.SpreadLeases = t.spilledIndexTime, t.SpreadLeases
-	for key, stream := range t.Streams {
-		table.Streams[key] = new(*stream)
-		table.Streams[key].Origins = nil
-	}
+	table.spilledIndexTime, table.SpreadLeases, table.Streams, table.Transferred = t.spilledIndexTime, t.SpreadLeases, t.Streams, t.Transferred
 	return History{Base: table}.Encode()
 }
 
@@ -51,11 +47,15 @@ func (m *Manager) RestoreStreams(ctx context.Context, encodedTables [][]byte) er
 	state := m.options.Catalog.State()
 	catalogIndex, streamsByShard := state.GetIndex(), make([][]*Stream, state.GetShardCount())
 	var common Table // What every shard gets.
-	for _, data := range encodedTables {
-		table, err := decodeTable(data)
-		if err != nil {
+	tables := make([]*Table, len(encodedTables))
+	for index, data := range encodedTables {
+		var err error
+		if tables[index], err = decodeTable(data); err != nil {
 			return err
 		}
+	}
+	transfers := listRestoredOrigins(tables, state.GetInitialShardCount())
+	for _, table := range tables {
 		table.resetSessionOrder()
 		common.spilledIndexTime = max(common.spilledIndexTime, table.spilledIndexTime)
 		common.SpreadLeases = mergeSpreadLeases(common.SpreadLeases, table.SpreadLeases)
@@ -64,15 +64,43 @@ func (m *Manager) RestoreStreams(ctx context.Context, encodedTables [][]byte) er
 			if stream.IsShared { // It has neither numbered batches nor a watermark, and its name depends on the shard count.
 				continue
 			}
-			stream.Delivery, stream.LateDelivery = m.clock.getTick(), 0
-			stream.ClosedDelivery = min(stream.ClosedDelivery, 1)
+			stream.Delivery, stream.LateDelivery, stream.ClosedDelivery, stream.Origins = m.clock.getTick(), 0, 0, nil
 			shard := LocateSource(state, key.Tenant, key.Source).Shard
 			streamsByShard[shard] = append(streamsByShard[shard], stream)
 		}
 	}
 	return admission.ForEach(ctx, len(streamsByShard), len(streamsByShard), func(ctx context.Context, index int) error {
-		return m.commitRestoredStreams(ctx, model.ShardID(index), streamsByShard[index], common, catalogIndex)
+		shard := model.ShardID(index)
+		return m.commitRestoredStreams(ctx, shard, streamsByShard[index], transfers[shard], common, catalogIndex)
 	})
+}
+
+// listRestoredOrigins returns the origins of tables by destination, without the times of the earlier cluster's lease clock.
+// It applies the closures of their senders, which only those times could order.
+func listRestoredOrigins(tables []*Table, shardCount int) map[model.ShardID][]Transfer {
+	closures, builders := map[progress.Sender]progress.Tick{}, originBuilders{}
+	for _, table := range tables {
+		for key, stream := range table.Streams {
+			closures[GetSender(key)] = max(closures[GetSender(key)], stream.ClosedDelivery)
+		}
+		table.visitRunLists(func(key model.StreamKey, origins *RunList) {
+			for run := range origins.RunsAfter(0) {
+				builders.addRun(key, run)
+			}
+		})
+	}
+	byShard := builders.finishTransfers(shardCount)
+	for _, transfers := range byShard {
+		for index := range transfers {
+			transfers[index].Origins = newRunList(1, transfers[index].Origins).filter(func(origin *progress.Origin) bool {
+				closure := closures[origin.Sender]
+				origin.IsClosed = origin.IsClosed || closure != 0 && origin.LastDelivery.Sub(closure) <= progress.MaxTickSkew
+				origin.ClearDeliveries()
+				return true
+			})
+		}
+	}
+	return byShard
 }
 
 // resetSessionOrder replaces the log indexes of t, which no reader may have, by those of restored sessions.
@@ -94,22 +122,27 @@ func (t *Table) resetSessionOrder() {
 }
 
 // commitRestoredStreams commits at least one command, by which the shard learns of the imported batch index files.
-// Each has table, with some of streams.
+// Each has table, with some of streams and transfers.
 func (m *Manager) commitRestoredStreams(
-	ctx context.Context, shard model.ShardID, streams []*Stream, table Table, catalogIndex uint64,
+	ctx context.Context, shard model.ShardID, streams []*Stream, transfers []Transfer, table Table, catalogIndex uint64,
 ) error {
 	for {
 		table.Streams = map[model.StreamKey]*Stream{}
-		for sizeBytes := 0; len(streams) > 0 && sizeBytes < maxRestoredStreamBytes; streams = streams[1:] {
+		sizeBytes := 0
+		for ; len(streams) > 0 && sizeBytes < maxRestoredStreamBytes; streams = streams[1:] {
 			table.Streams[streams[0].Key] = streams[0]
 			sizeBytes += len(appendStream(nil, streams[0]))
 		}
 		command := Command{RestoredStreams: &RestoredStreams{History{Base: &table}.Encode(), catalogIndex}}
+		for ; len(transfers) > 0 && sizeBytes < maxRestoredStreamBytes; transfers = transfers[1:] {
+			command.Transfers = append(command.Transfers, transfers[0])
+			sizeBytes += len(transfers[0].Origins)
+		}
 		position, err := m.Commit(ctx, shard, command)
 		if err != nil {
 			return err
 		}
-		if len(streams) == 0 {
+		if len(streams)+len(transfers) == 0 {
 			return m.waitForCut(ctx, position)
 		}
 	}

@@ -34,28 +34,37 @@ func (h History) ListTransfers(shardCount int) map[model.ShardID][]Transfer {
 			transferredIndex = max(transferredIndex, header.Command.TransferredIndex)
 		}
 	}
-	builders := map[builderKey]*progress.Builder{}
-	addRun := func(stream model.StreamKey, run progress.Run) {
-		key := builderKey{stream.Tenant, stream.Signal}
-		if builders[key] == nil {
-			builders[key] = progress.NewBuilder()
-		}
-		builders[key].AddRun(run)
-	}
+	builders := originBuilders{}
 	for key, stream := range h.Base.Streams {
 		if stream.IsShared {
 			for run := range stream.Origins.RunsAfter(transferredIndex) {
-				addRun(key, run)
+				builders.addRun(key, run)
 			}
 		}
 	}
 	for _, header := range h.Headers {
 		if header.IsShared && header.Index > transferredIndex {
-			addRun(header.Stream, header.Origins)
+			builders.addRun(header.Stream, header.Origins)
 		}
 	}
+	return builders.finishTransfers(shardCount)
+}
+
+// originBuilders joins origins by tenant and signal.
+type originBuilders map[builderKey]*progress.Builder
+
+func (b originBuilders) addRun(stream model.StreamKey, run progress.Run) {
+	key := builderKey{stream.Tenant, stream.Signal}
+	if b[key] == nil {
+		b[key] = progress.NewBuilder()
+	}
+	b[key].AddRun(run)
+}
+
+// finishTransfers divides the origins by the shards of their partitions. b cannot be used afterwards.
+func (b originBuilders) finishTransfers(shardCount int) map[model.ShardID][]Transfer {
 	transfers := map[model.ShardID][]Transfer{}
-	for key, builder := range builders {
+	for key, builder := range b {
 		var runs [PartitionCount]progress.Run
 		for service, group := range builder.Finish().Groups() {
 			partition := GetPartition(string(service))

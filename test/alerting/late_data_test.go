@@ -1,14 +1,20 @@
 package alerting_test
 
 import (
+	"flag"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	commonmodel "github.com/prometheus/common/model"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
+
+var restoreOutage = flag.Duration("restore-outage", 5*time.Second, "the time after a restore in which some senders do not reconnect")
 
 func (p *pager) formatRulesConfig() string {
 	return fmt.Sprintf("rules: {evaluation_interval: 1s, max_wait: 2s, alertmanagers: [%q]}\n", p.alertmanagerURL)
@@ -39,20 +45,75 @@ func TestTimelySeriesWithTheSameInstanceResolvesNoAlert(t *testing.T) {
 	pages.requireUnresolved(t, store, held, 3*time.Second)
 }
 
+// One sender has no watermarks, one has stalled before the backup, and a third of their service reconnects first.
 func TestRestoreResolvesNoAlert(t *testing.T) {
 	t.Parallel()
 	pages := startPager(t)
 	cluster, store := startCluster(t, pages.formatRulesConfig())
-	sender := startSender(t, store, &host{service: "ledger", name: "host-1", source: "before", omitsWatermarks: true})
+	senders := []*host{
+		startSender(t, store, &host{service: "ledger", name: "host-1", source: "before", omitsWatermarks: true}),
+		startHost(t, store, "cart", "host-2"),
+	}
 	putRules(t, store, queueRules)
+	for _, alertLabels := range []commonmodel.LabelSet{
+		{"alertname": "QueueFull", "job": "ledger"}, {"alertname": "QueueFull", "job": "cart"}, {"alertname": "AnyQueueFull"},
+		{"alertname": "Overflows", "service_name": "ledger"}, {"alertname": "Overflows", "service_name": "cart"},
+	} {
+		pages.waitForAlert(t, alertLabels, commonmodel.AlertFiring)
+	}
+	senders[1].isCutOff.Store(true)
+	pages.requireUnresolved(t, store, nil, 5*time.Second)
+	senders[0].isCutOff.Store(true)
+	_, store = restoreIntoNewCluster(t, cluster, store, pages.formatRulesConfig())
+	for _, service := range []string{"ledger", "cart"} {
+		startSender(t, store, &host{service: service, name: "other", source: service, omitsWatermarks: true}).isHealthy.Store(true)
+	}
+	pages.requireUnresolved(t, store, nil, *restoreOutage)
+	waittest.WaitForSuccess(t, waitTimeout, func() error { // No timeout shorter than coverage's ends such a wait.
+		rules := waitForEvaluation(t, store, time.Now())[1].Rules
+		for _, current := range slices.Concat(rules[0].Alerts, rules[1].Alerts, rules[3].Alerts) {
+			if !strings.Contains(fmt.Sprint(current.WaitingFor), " from host-") {
+				return fmt.Errorf("alert=%+v does not wait for its sender", current)
+			}
+		}
+		return nil
+	})
+	pages.requireUnresolved(t, store, nil, 0)
+	startSender(t, store, &host{service: "ledger", name: "host-1", source: "after", omitsWatermarks: true}).isHealthy.Store(true)
 	for _, name := range []commonmodel.LabelValue{"QueueFull", "AnyQueueFull", "Overflows"} {
+		pages.waitForAlert(t, commonmodel.LabelSet{"alertname": name}, commonmodel.AlertResolved)
+	}
+}
+
+// Each alert has the instance or job of a timely sender, but depends on a late one.
+func TestLabelOfAnotherSenderResolvesNoAlert(t *testing.T) {
+	t.Parallel()
+	pages := startPager(t)
+	_, store := startCluster(t, pages.formatRulesConfig())
+	late := startHost(t, store, "ledger", "late-1")
+	startHost(t, store, "cart", "timely-1").isHealthy.Store(true)
+	putRules(t, store, `groups:
+- name: recording
+  rules:
+  - {record: "replaced", expr: "label_replace(max(max_over_time(queue_depth[2s])), 'instance', 'timely-1', '', '')"}
+  - {record: "fixed", expr: "max(max_over_time(queue_depth[2s]))", labels: {job: cart}}
+- name: alerts
+  rules:
+  - {alert: Replaced, expr: "replaced > 50"}
+  - {alert: Fixed, expr: "fixed > 50"}
+  - {alert: Joined, expr: "max_over_time(queue_depth[2s]) < 50 and on () max(max_over_time(queue_depth[2s])) > 50"}
+`)
+	names := []commonmodel.LabelValue{"Replaced", "Fixed", "Joined"}
+	for _, name := range names {
 		pages.waitForAlert(t, commonmodel.LabelSet{"alertname": name}, commonmodel.AlertFiring)
 	}
-	sender.isCutOff.Store(true)
-	_, store = restoreIntoNewCluster(t, cluster, store, pages.formatRulesConfig())
+	late.isCutOff.Store(true)
 	pages.requireUnresolved(t, store, nil, 5*time.Second)
-	startSender(t, store, &host{service: "ledger", name: "host-1", source: "after", omitsWatermarks: true}).isHealthy.Store(true)
-	pages.waitForAlert(t, commonmodel.LabelSet{"alertname": "QueueFull"}, commonmodel.AlertResolved)
+	late.isHealthy.Store(true)
+	late.isCutOff.Store(false)
+	for _, name := range names {
+		pages.waitForAlert(t, commonmodel.LabelSet{"alertname": name}, commonmodel.AlertResolved)
+	}
 }
 
 func TestIncompleteRecordedSamplesResolveNoAlert(t *testing.T) {
@@ -60,16 +121,21 @@ func TestIncompleteRecordedSamplesResolveNoAlert(t *testing.T) {
 	pages := startPager(t)
 	_, store := startCluster(t, pages.formatRulesConfig())
 	late := startHost(t, store, "ledger", "late-1")
+	waitForSamples(t, store)
 	putRules(t, store, `groups:
 - name: recording
   rules:
   - {record: "queue_depth:max", expr: "max(max_over_time(queue_depth{job='ledger'}[2s])) or vector(0)"}
+  - {record: "queue_depth:share", expr: "queue_depth:max / 100", labels: {unit: ratio}}
+  - {record: "overflows:count", expr: 'sum(count_over_time({service_name="ledger"} |= "overflow" [2s])) or vector(0)'}
 - name: alerts
   rules:
   - {alert: Average, expr: "avg_over_time(queue_depth:max[6s]) > 90"}
   - {alert: Offset, expr: "queue_depth:max offset 10s > 90"}
+  - {alert: Long, expr: "min_over_time(queue_depth:share{unit='ratio'}[1d]) > 0.9"}
+  - {alert: Logs, expr: "min_over_time(overflows:count[1d]) > 0"}
 `)
-	alerts := []commonmodel.LabelSet{{"alertname": "Average"}, {"alertname": "Offset"}}
+	alerts := []commonmodel.LabelSet{{"alertname": "Average"}, {"alertname": "Offset"}, {"alertname": "Long"}, {"alertname": "Logs"}}
 	for _, alertLabels := range alerts {
 		pages.waitForAlert(t, alertLabels, commonmodel.AlertFiring)
 	}

@@ -163,15 +163,20 @@ func TestLateDataResolvesNoAlert(t *testing.T) {
 	}
 }
 
-func TestEvaluationWaitsForCoverage(t *testing.T) {
-	t.Parallel()
-	_, store := startCluster(t, "rules: {evaluation_interval: 1s}")
-	late := startHost(t, store, "ledger", "late-1")
+func waitForSamples(t *testing.T, store *client.Client) {
 	var vector commonmodel.Vector
 	waittest.WaitUntil(t, waitTimeout, "the host has sent a whole range", func() bool {
 		runQuery(t, store, "count_over_time(queue_depth[1h]) > 4", time.Now(), &vector)
 		return len(vector) > 0
 	})
+}
+
+func TestEvaluationWaitsForCoverage(t *testing.T) {
+	t.Parallel()
+	_, store := startCluster(t, "rules: {evaluation_interval: 1s}")
+	late := startHost(t, store, "ledger", "late-1")
+	waitForSamples(t, store)
+	var vector commonmodel.Vector
 	putRules(t, store, `groups: [{name: counts, rules: [{record: "samples:count", expr: "count_over_time(queue_depth[2s])"}]}]`)
 	late.isCutOff.Store(true)
 	time.Sleep(5 * time.Second)

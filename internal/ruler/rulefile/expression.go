@@ -39,6 +39,8 @@ type Selector struct {
 	Window   time.Duration    // How far before the evaluation time it can read.
 	Log      *syntax.LogQuery // Nil for metrics.
 	Range    time.Duration    // The sum of the ranges and offsets around a selector of metrics.
+	// KeptLabels are those for whose value in an element of the result only the selected series with that value matter.
+	KeptLabels OriginLabels
 }
 
 // GetRequiredValue returns the value of an equality matcher of the label name, or "".
@@ -82,7 +84,7 @@ func parsePromQL(text string, promQL parser.Parser) (result Expression, _ error)
 		if selector, isSelector := node.(*parser.VectorSelector); isSelector {
 			result.Selectors = append(result.Selectors, Selector{
 				Signal: model.Metrics, Matchers: selector.LabelMatchers, Window: max(now.Sub(time.UnixMilli(startMillis)), 0),
-				Range: max(selector.OriginalOffset+sumRanges(ancestors), 0),
+				Range: max(selector.OriginalOffset+sumRanges(ancestors), 0), KeptLabels: findKeptLabels(node, ancestors),
 			})
 		}
 		return nil
@@ -117,8 +119,11 @@ func parseLogQL(text string, promQL parser.Parser) (result Expression, err error
 		if aggregation == nil {
 			return result, fmt.Errorf("%q is not a LogQL expression", name)
 		}
+		if result.CreatesLabels || aggregation.Function == "absent_over_time" {
+			selector.KeptLabels = 0
+		}
 		result.Selectors = append(result.Selectors, Selector{
-			Signal: model.Logs, Matchers: aggregation.Log.Matchers, Window: aggregation.Range + aggregation.Offset, Log: &aggregation.Log,
+			KeptLabels: selector.KeptLabels, Signal: model.Logs, Matchers: aggregation.Log.Matchers, Window: aggregation.Range + aggregation.Offset, Log: &aggregation.Log,
 		})
 	}
 	return result, err

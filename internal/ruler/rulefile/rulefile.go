@@ -9,7 +9,6 @@ import (
 	"io"
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/ruler/templates"
 )
 
 const (
@@ -200,9 +200,6 @@ type skippingParser struct{ parser.Parser }
 
 func (skippingParser) ParseExpr(string) (parser.Expr, error) { return &parser.NumberLiteral{}, nil }
 
-// numericRangePattern matches a template's loop over a number, which nothing could interrupt.
-var numericRangePattern = regexp.MustCompile(`\{\{-?\s*range\s+([$\w, ]+:?=)?[\s(]*\d`)
-
 // parseRule returns nil for an invalid rule.
 func (p *fileParser) parseRule(node *yaml.Node, groupLabels map[string]string) *Rule {
 	rule := &Rule{}
@@ -221,13 +218,16 @@ func (p *fileParser) parseRule(node *yaml.Node, groupLabels map[string]string) *
 		p.addProblem(rule.line, "expr is not a string; quote an expression that starts with a brace")
 		return nil
 	}
+	for _, text := range slices.AppendSeq(slices.Collect(maps.Values(rule.Labels)), maps.Values(rule.Annotations)) {
+		if len(text) > templates.MaxTextBytes {
+			p.addProblem(node.Line, "rule %q: a label or annotation has size_bytes=%d, above the limit %d",
+				rule.GetName(), len(text), templates.MaxTextBytes)
+			return nil
+		}
+	}
 	problems := rule.Validate(rulefmt.RuleNode{}, commonmodel.UTF8Validation, skippingParser{})
 	for _, problem := range problems {
 		p.addProblem(node.Line, "rule %q: %v", rule.GetName(), problem.Unwrap())
-	}
-	if slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Values(rule.Labels)), maps.Values(rule.Annotations)),
-		numericRangePattern.MatchString) {
-		p.addProblem(node.Line, "rule %q: a template cannot range over a number", rule.GetName())
 	}
 	if len(problems) > 0 {
 		return nil

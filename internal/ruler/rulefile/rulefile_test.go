@@ -77,7 +77,7 @@ func TestErrorsNameTheirLine(t *testing.T) {
 		edit("for: 5m", "expr: up"):                         `line 11: mapping key "expr" already defined`,
 		edit("for: 5m", "record: up"):                       `line 9: rule "up": only one of`,
 		edit("severity: page", `severity: "{{ $x }}"`):      `line 9: rule "Down": label "severity"`,
-		edit("severity: page", `a: "{{range 9}}{{ end }}"`): "line 9: rule \"Down\": a template cannot range",
+		edit("page", strings.Repeat("x", 70_000)):           `line 9: rule "Down": a label or annotation has size_bytes=70000`,
 		edit("30s", "1ms"):                                  "line 2: group name=\"payments\" has interval=1ms",
 		edit("    for", "\tfor"):                            "line 10: found a tab",
 		plainFile + "---\n" + plainFile:                     `line 15: group name="payments" is repeated`,
