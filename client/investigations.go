@@ -40,19 +40,29 @@ type InvestigationRequest struct {
 	IsOpenEnded bool `json:"open_ended,omitempty"`
 
 	Symptom NamedSymptom `json:"symptom,omitzero"`
-	// Alerts names the firing alerts. Their conditions are not evaluated, so they exclude the verdict no_anomaly.
-	Alerts []string `json:"alerts,omitempty"`
+	// Alerts names the firing alerts, which exclude the verdict no_anomaly. The result quotes their Condition.
+	Alerts    []string `json:"alerts,omitempty"`
+	Condition string   `json:"condition,omitempty"`
 }
+
+// MaxSymptomLabelsBytes limits NamedSymptom.Labels.
+const MaxSymptomLabelsBytes = 2000
 
 // NamedSymptom is harm to explain: a rise in the share of the records that match Filter, or a change of Metric.
 type NamedSymptom struct {
 	Signal Signal   `json:"signal,omitempty"` // Of Filter. Default: traces.
 	Filter []Filter `json:"filter,omitempty"`
 	Metric string   `json:"metric,omitempty"`
+	// Labels selects series of Metric by their attributes, as in PromQL: {code=~"5.."}.
+	Labels string `json:"labels,omitempty"`
+	// Ratio is the least change of Metric that matters: 1.05 for a rise, or 0.95 for a fall. Default: 20% either way.
+	Ratio float64 `json:"ratio,omitempty"`
 }
 
 // IsZero reports whether the symptom is absent.
-func (s NamedSymptom) IsZero() bool { return s.Signal == "" && s.Filter == nil && s.Metric == "" }
+func (s NamedSymptom) IsZero() bool {
+	return s.Signal == "" && s.Filter == nil && s.Metric == "" && s.Labels == "" && s.Ratio == 0
+}
 
 // Symptom is the harm that the cause with the rank CauseRank does.
 type Symptom struct {

@@ -1008,6 +1008,10 @@ components:
             signal: {$ref: '#/components/schemas/Signal'}
             filter: {type: array, items: {$ref: '#/components/schemas/Filter'}}
             metric: {type: string}
+            labels: {type: string, description: "PromQL matchers in braces, which select series of metric by their attributes."}
+            ratio: {type: number, description: "The least change of metric that matters: 1.05 for a rise, or 0.95 for a fall."}
+        alerts: {type: array, items: {type: string}, description: "The names of firing alerts, which exclude no_anomaly."}
+        condition: {type: string, description: "The condition of alerts, which the result quotes."}
         current: {$ref: '#/components/schemas/Window'}
         baseline: {$ref: '#/components/schemas/Window'}
         baseline_offset: {type: string, description: "A duration by which the baseline precedes the current window."}

@@ -127,8 +127,15 @@ func (s *tenantStore) investigateAlerts(subject *state, alerts []alertState) (_ 
 	request.Alerts = listDistinct(request.Alerts)
 	const maxConditionCount = 3
 	for _, alert := range alerts[:min(len(alerts), maxConditionCount)] {
-		if alert.Query != "" && request.Symptom.IsZero() { // Without a symptom, the report says that the condition was not examined.
-			request.Symptom, _ = s.options.Ruler.FindSymptom(ctx, s.tenant, request.Service, alert.Query)
+		if alert.Query == "" || !request.Symptom.IsZero() { // Without a symptom, the report says that the condition was not examined.
+			continue
+		}
+		condition, err := s.options.Ruler.ExamineCondition(ctx, s.tenant, request.Service, alert.Query)
+		if err != nil {
+			s.options.Logger.Debug("the condition of an alert is only partly known", "tenant", s.tenant, "alert", alert.Name, "error", err)
+		}
+		if request.Condition == "" || !condition.Symptom.IsZero() {
+			request.Symptom, request.Condition = condition.Symptom, condition.Description
 		}
 	}
 	return decodeReport(s.options.Investigations.Investigate(auth.WithKeyID(ctx, subject.PinCreator), s.tenant, request))

@@ -23,9 +23,6 @@ import (
 // causeTimeout is the longest that the notification of a new alert waits for its investigation.
 const causeTimeout = 5 * time.Second
 
-// serviceLabels lists the alert labels that can name the service, in order of precedence.
-var serviceLabels = []string{"service", "service_name", "service.name", "app", "job"}
-
 var notifyMethod = method[notifyRequest, notifyResponse]{"incident.notify.1", (*tenantStore).recordNotification}
 
 type notifyRequest struct {
@@ -158,7 +155,7 @@ func (s *Service) AnnotateAlerts(
 	if annotations = make([]map[string]string, len(alerts)); len(selected) == 0 {
 		return annotations, false, nil
 	}
-	observations, err := s.convertAlerts(ctx, tenant, selected, serviceLabels)
+	observations, err := s.convertAlerts(ctx, tenant, selected, ruler.ServiceLabels)
 	if err != nil {
 		return nil, false, err
 	}
@@ -190,7 +187,7 @@ type Receipt struct {
 
 // ReceiveWebhook returns once the reports are stored, so that Alertmanager repeats a notification that failed.
 func (s *Service) ReceiveWebhook(ctx context.Context, tenant string, webhook Webhook) (Receipt, error) {
-	names, receipt := serviceLabels, Receipt{[]int{}, []json.RawMessage{}}
+	names, receipt := ruler.ServiceLabels, Receipt{[]int{}, []json.RawMessage{}}
 	if webhook.ServiceLabel != "" {
 		names = []string{webhook.ServiceLabel}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
@@ -94,7 +95,7 @@ func (a *detectionStage) needsDailyHistory() bool {
 
 // readDetails runs the detailStep with the request's metric and the progress of the services of task.
 func (a *detectionStage) readDetails(ctx context.Context, task servicesTask) (_ []*detect.Findings, err error) {
-	task.Metric = a.request.Symptom.Metric
+	task.Metric, task.Change = a.request.Symptom.Metric, metrics.NamedChange{Labels: a.request.Symptom.Labels, Ratio: a.request.Symptom.Ratio}
 	if task.Progress, err = a.loadProgress(ctx, task.Services); err != nil {
 		return nil, err
 	}

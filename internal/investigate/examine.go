@@ -58,7 +58,7 @@ func (r reader) findSymptoms(
 			Start: cmp.Or(task.ObservedFromNanos, math.MaxInt64), End: r.snapshot.Epoch.SealedAt,
 		},
 		MetricSymptoms: append(findMetricSymptoms(timeline, rollups.Service, rollups.HealthMetrics),
-			metrics.FindNamedSymptoms(timeline, rollups.Service, rollups.Metrics)...),
+			metrics.FindNamedSymptoms(timeline, rollups.Service, rollups.Metrics, task.Change)...),
 		GetMetricTraffic: func() changepoint.Series {
 			return metrics.FindTraffic(timeline, rollups.Service, rollups.HealthMetrics)
 		},

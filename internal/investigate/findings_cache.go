@@ -60,7 +60,7 @@ func (x examination) listKeys(ctx context.Context, r reader, task servicesTask) 
 		min(r.snapshot.Epoch.SealedAt, task.Layout.getBounds().End),
 	}
 	if task.Metric != "" { // Its points can precede the cells.
-		inputs = append(inputs, task.Metric, r.snapshot.Epoch.Number)
+		inputs = append(inputs, task.Metric, task.Change, r.snapshot.Epoch.Number)
 	}
 	keys, hash := make([]findingsKey, len(versions)), xxh3.Hash128(wire.Marshal(inputs))
 	for index := range keys {

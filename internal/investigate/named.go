@@ -38,7 +38,21 @@ func formatNamedSymptom(symptom client.NamedSymptom) string {
 		conditions[index] = strings.TrimSpace(fmt.Sprintln(filter.Field, filter.Op,
 			cmp.Or(fmt.Sprint(filter.Value), `""`)))
 	}
-	return symptom.Metric + strings.ReplaceAll(strings.Join(conditions, " and "), " <nil>", "")
+	return symptom.Metric + symptom.Labels + strings.ReplaceAll(strings.Join(conditions, " and "), " <nil>", "")
+}
+
+// describeNamedChange returns "" for a zero symptom.
+func describeNamedChange(symptom client.NamedSymptom) string {
+	switch name := formatNamedSymptom(symptom); {
+	case symptom.IsZero():
+		return ""
+	case symptom.Ratio > 1:
+		return fmt.Sprintf("a rise of %s by %.0f%% or more", name, 100*(symptom.Ratio-1))
+	case symptom.Ratio != 0:
+		return fmt.Sprintf("a fall of %s by %.0f%% or more", name, 100*(1-symptom.Ratio))
+	default:
+		return "a change of " + name
+	}
 }
 
 // findNamedServices finds the services in scope whose current records have the fields or the metric of the symptom.

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup"
@@ -33,7 +34,8 @@ type servicesTask struct {
 	Layout     cellLayout         `cbor:"5,keyasint"`
 	// Progress has the services whose signals are incomplete.
 	Progress map[string]detect.Progress `cbor:"6,keyasint,omitempty"`
-	// Metric is that of the request's NamedSymptom.
+	// Metric and Change are those of the request's NamedSymptom.
+	Change metrics.NamedChange   `cbor:"40,keyasint,omitzero"`
 	Metric string                `cbor:"7,keyasint,omitempty"`
 	Stops  map[string][]stopTask `cbor:"30,keyasint,omitempty"` // For the stopStep.
 	// Omitted has the tables that the detailStep need not read for a service.

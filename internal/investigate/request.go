@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -51,6 +52,13 @@ func validateSymptom(symptom client.NamedSymptom) error {
 		return model.Errorf(model.CodeInvalidArgument, "symptom needs exactly one of filter and metric")
 	case symptom.Metric == "" && symptom.Signal == client.Metrics:
 		return model.Errorf(model.CodeInvalidArgument, "symptom.filter applies to traces or logs; use symptom.metric")
+	case symptom.Metric == "" && (symptom.Labels != "" || symptom.Ratio != 0):
+		return model.Errorf(model.CodeInvalidArgument, "symptom.labels and symptom.ratio need symptom.metric")
+	case symptom.Ratio != 0 && (symptom.Ratio < 0.001 || symptom.Ratio > 1000 || math.Abs(symptom.Ratio-1) < 0.0099):
+		return model.Errorf(model.CodeInvalidArgument, "symptom.ratio=%g must be from 0.001 to 0.99, or from 1.01 to 1000", symptom.Ratio)
+	}
+	if _, err := metrics.ParseMatchers(symptom.Labels); err != nil {
+		return model.Errorf(model.CodeInvalidArgument, "symptom.labels=%.200q: %v", symptom.Labels, err)
 	}
 	_, err := model.ParseSignal(string(cmp.Or(symptom.Signal, client.Traces)))
 	return err

@@ -24,7 +24,7 @@ func (a *reportStage) buildResult(
 		a.addWeakSymptomNote()
 	}
 	if len(a.request.Alerts) > 0 {
-		a.omissions = append(a.omissions, report.DescribeAlerts(a.request.Alerts, formatNamedSymptom(a.request.Symptom)))
+		a.omissions = append(a.omissions, report.DescribeAlerts(a.request.Alerts, a.request.Condition, describeNamedChange(a.request.Symptom)))
 	}
 	return (&report.Analysis{
 		SnapshotID: a.snapshot.ID, Scope: a.scope, Current: windows.Current, Baseline: windows.Baseline,

@@ -101,24 +101,25 @@ func (s *ruleSet) listProducers(selectors ...rulefile.Selector) (result []produc
 }
 
 // listInputs returns the selectors of rules, with each one of a recorded metric replaced by those of its rules. Their
-// KeptLabels hold through all those rules.
+// KeptLabels hold through all those rules, and their Slope through the first path.
 func (s *ruleSet) listInputs(rules ...*rulefile.Rule) (inputs []rulefile.Selector) {
 	type visitKey struct {
 		rule       *rulefile.Rule
 		keptLabels rulefile.OriginLabels
 	}
 	isVisited := map[visitKey]bool{}
-	var visit func(rule *rulefile.Rule, keptLabels rulefile.OriginLabels)
-	visit = func(rule *rulefile.Rule, keptLabels rulefile.OriginLabels) {
+	var visit func(*rulefile.Rule, rulefile.OriginLabels, rulefile.Direction)
+	visit = func(rule *rulefile.Rule, keptLabels rulefile.OriginLabels, slope rulefile.Direction) {
 		if isVisited[visitKey{rule, keptLabels}] {
 			return
 		}
 		isVisited[visitKey{rule, keptLabels}] = true
 		for _, selector := range rule.Selectors {
 			selector.KeptLabels &= keptLabels &^ rule.GetFixedLabels()
+			selector.Slope *= slope
 			sources := s.listProducers(selector)
 			for _, source := range sources {
-				visit(source.rule, selector.KeptLabels)
+				visit(source.rule, selector.KeptLabels, selector.Slope)
 			}
 			if len(sources) == 0 {
 				inputs = append(inputs, selector)
@@ -126,7 +127,7 @@ func (s *ruleSet) listInputs(rules ...*rulefile.Rule) (inputs []rulefile.Selecto
 		}
 	}
 	for _, rule := range rules {
-		visit(rule, rulefile.AllOriginLabels)
+		visit(rule, rulefile.AllOriginLabels, 1)
 	}
 	return inputs
 }

@@ -3,44 +3,91 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
 
-// FindSymptom returns what the condition of an alert measures: its first metric or log filter, followed through recording
-// rules. It is zero if that has no native form. service is optional.
-func (s *Service) FindSymptom(ctx context.Context, tenant, service, condition string) (symptom client.NamedSymptom, _ error) {
-	expression, err := rulefile.ParseExpression(condition, s.options.PromQL.GetParser())
-	inputs := cmp.Or(s.getRuleSets()[tenant], &ruleSet{}).listInputs(&rulefile.Rule{Expression: expression})
+// Condition is what an investigation gets of the condition of an alert.
+type Condition struct {
+	// Symptom is its first metric or log filter, followed through recording rules, or zero if that has no native form.
+	Symptom     client.NamedSymptom
+	Description string // Its text and, if it has a threshold, the values on both sides of that.
+}
+
+// ExamineCondition takes the text of a rule, and an optional service. With an error, the result has what is known.
+func (s *Service) ExamineCondition(ctx context.Context, tenant, service, text string) (result Condition, err error) {
+	result.Description = strings.Join(strings.Fields(text), " ")
+	rule, e := &rulefile.Rule{}, &evaluation{Service: s}
+	rule.Expr = text
+	if rule.Expression, err = rulefile.ParseExpression(text, s.options.PromQL.GetParser()); err != nil {
+		return result, err
+	}
+	if e.snapshot, err = s.options.Control.ResolveSnapshot(ctx, tenant, ""); err != nil {
+		return result, err
+	}
+	var found *crossing
+	var direction rulefile.Direction
+	if threshold := rulefile.FindThreshold(rule, s.options.PromQL.GetParser()); threshold != nil {
+		rule, direction, e.time = threshold.Measurement, threshold.Direction, time.Unix(0, e.snapshot.Epoch.SealedAt)
+		found, err = e.measureCrossing(ctx, threshold, service)
+		result.Description += found.describe()
+	}
+	inputs := cmp.Or(s.getRuleSets()[tenant], &ruleSet{}).listInputs(rule)
 	switch {
-	case err != nil || len(inputs) == 0:
+	case len(inputs) == 0:
 	case inputs[0].Signal == model.Logs:
 		if filters := logql.ListLineFilters(ctx, inputs[0].Log); len(filters) > 0 {
-			symptom.Signal, symptom.Filter = client.Logs, filters
+			result.Symptom = client.NamedSymptom{Signal: client.Logs, Filter: filters}
 		}
 	default:
-		symptom.Metric, err = s.findStoredName(ctx, tenant, service, inputs[0].GetRequiredValue(nameLabel))
+		name, nameErr := s.findStoredName(ctx, e.snapshot, service, inputs[0].GetRequiredValue(nameLabel))
+		if err = cmp.Or(err, nameErr); name != "" {
+			result.Symptom = newMetricSymptom(name, inputs[0], direction, found.getMinRatio())
+		}
 	}
-	return symptom, err
+	return result, err
+}
+
+// newMetricSymptom returns the change of selector that moves its rule in direction, by minRatio.
+func newMetricSymptom(storedName string, selector rulefile.Selector, direction rulefile.Direction, minRatio float64) client.NamedSymptom {
+	symptom := client.NamedSymptom{Metric: storedName}
+	// A histogram is examined by its mean, which these series do not follow.
+	isCount := selector.GetRequiredValue(labels.BucketLabel) != "" ||
+		strings.HasSuffix(selector.GetRequiredValue(nameLabel), "_count") && !strings.HasSuffix(storedName, "count")
+	if direction *= selector.Slope; direction != 0 && !isCount {
+		symptom.Ratio = math.Pow(minRatio, float64(direction))
+	}
+	matchers := slices.DeleteFunc(slices.Clone(selector.Matchers), func(matcher *labels.Matcher) bool {
+		return matcher.Name == nameLabel || rulefile.AllOriginLabels.Contains(matcher.Name)
+	})
+	if text := (&parser.VectorSelector{LabelMatchers: matchers}).String(); len(text) <= client.MaxSymptomLabelsBytes {
+		symptom.Labels = text
+	}
+	return symptom
 }
 
 var wordPattern = regexp.MustCompile(`[[:alnum:]]+`)
 
 // findStoredName returns the stored name of a recent metric, or "". Its PromQL name can have other separators, and
 // suffixes for its unit and type.
-func (s *Service) findStoredName(ctx context.Context, tenant, service, promQLName string) (longest string, _ error) {
+func (s *Service) findStoredName(ctx context.Context, snapshot catalog.Snapshot, service, promQLName string) (longest string, _ error) {
 	const separator, maxAge = `[^[:alnum:]]+`, 10 * time.Minute
 	words := wordPattern.FindAllString(promQLName, -1)
-	snapshot, err := s.options.Control.ResolveSnapshot(ctx, tenant, "")
-	if err != nil || len(words) == 0 {
-		return "", err
+	if len(words) == 0 {
+		return "", nil
 	}
 	prefixPattern := "^" + strings.Join(words, "(?:"+separator) + strings.Repeat(")?", len(words)-1) + "$"
 	request := query.Request{

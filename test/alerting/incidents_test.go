@@ -21,17 +21,25 @@ import (
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
-// sendVoucherMetrics sends a counter that means nothing to an investigation, unless an alert names it. The rate of one
-// issuer has risen 4 minutes ago.
+// sendVoucherMetrics sends a counter that means nothing to an investigation, unless an alert names it. 4 minutes ago, the
+// declined ones of one issuer have risen by 15%. The larger changes of that time do not make voucherCondition rise.
 func sendVoucherMetrics(t *testing.T, cluster *devcluster.Cluster, store *client.Client) {
-	var series []prompb.TimeSeries
-	for index := range 12 {
-		issuer, total := fmt.Sprint("bank-", index%3), 0
+	recorded := prompb.TimeSeries{
+		Labels: prompb.FromLabels(labels.FromStrings("__name__", "job:vouchers:rate", "job", "wallet", "issuer", "bank-1"), nil),
+	}
+	for minute := -30; minute < 0; minute++ {
+		recorded.Samples = append(recorded.Samples, prompb.Sample{
+			Timestamp: time.Now().Add(time.Duration(minute) * time.Minute).UnixMilli(), Value: map[bool]float64{false: 2000, true: 2300}[minute > -4],
+		})
+	}
+	series := []prompb.TimeSeries{recorded}
+	for index := range 24 {
+		issuer, outcome, total := fmt.Sprint("bank-", index%3), []string{"declined", "accepted"}[index/12], 0
 		current := prompb.TimeSeries{Labels: prompb.FromLabels(labels.FromStrings("__name__", "vouchers_total", "job", "wallet",
-			"instance", fmt.Sprint("host-", index/3), "issuer", issuer), nil)}
+			"instance", fmt.Sprint("host-", index%12/3), "issuer", issuer, "outcome", outcome), nil)}
 		for step := -180; step < 60; step++ {
-			if total += 50 + (step*step+index)%5; step > -24 && issuer == "bank-1" {
-				total += 400
+			if total += 5000 + (step*step+index)%5; step > -24 {
+				total += map[string]int{"declined bank-1": 750, "declined bank-2": -2000, "accepted bank-0": 9000}[outcome+" "+issuer]
 			}
 			sampleTime := time.Now().Add(time.Duration(step) * 10 * time.Second)
 			current.Samples = append(current.Samples, prompb.Sample{Timestamp: sampleTime.UnixMilli(), Value: float64(total)})
@@ -41,7 +49,7 @@ func sendVoucherMetrics(t *testing.T, cluster *devcluster.Cluster, store *client
 	writeRecording(t, cluster, store, series)
 }
 
-const voucherCondition = `sum by (job) (rate(vouchers_total[1m]))`
+const voucherCondition = `sum by (job, issuer) (rate(vouchers_total{outcome='declined'}[1m]))`
 
 type webhookReceipt struct {
 	Incidents      []int
@@ -69,7 +77,7 @@ func TestAlertCarriesItsCauseAndBecomesAnExportedIncident(t *testing.T) {
 		t.Fatalf("summary=%q, expected no cause without the alert's condition", unguided.Summary)
 	}
 	putRules(t, store, `groups: [{name: wallet, rules: [{record: "job:vouchers:rate", expr: "`+voucherCondition+`"},
-		{alert: VouchersHigh, expr: "job:vouchers:rate > 100"}]}]`)
+		{alert: VouchersHigh, expr: "job:vouchers:rate > 2 * 1050"}]}]`)
 	alertLabels := commonmodel.LabelSet{"alertname": "VouchersHigh"}
 	waittest.WaitForSuccess(t, waitTimeout, func() error {
 		alerts := pages.listAlerts(alertLabels, commonmodel.AlertFiring)
@@ -84,6 +92,12 @@ func TestAlertCarriesItsCauseAndBecomesAnExportedIncident(t *testing.T) {
 		"--cause", "A campaign", "--hold", "7d"), "VouchersHigh in wallet  A campaign")
 	incident, err := store.GetIncident(t.Context(), 1)
 	requireSuccess(t, err)
+	report, err := store.GetInvestigation(t.Context(), incident.Findings.Report)
+	if requireSuccess(t, err); len(report.Symptoms) != 1 {
+		t.Errorf("symptoms=%+v, expected only that of the condition", report.Symptoms)
+	}
+	expectText(t, strings.Join(report.Gaps, "\n"), "fires for job:vouchers:rate > 2 * 1050, whose value crossed 2100 at",
+		"against 2000 before", `a rise of vouchers_total{outcome="declined"} by 5% or more`)
 	snapshot, err := store.GetSnapshot(t.Context(), incident.Findings.Snapshot)
 	if requireSuccess(t, err); time.Until(snapshot.ExpiresAt) < 6*24*time.Hour || !snapshot.ExpiresAt.Equal(incident.HeldUntil) {
 		t.Errorf("expires_at=%s and held_until=%s, expected both in 7 days", snapshot.ExpiresAt, incident.HeldUntil)
@@ -114,7 +128,7 @@ func TestRepeatedNotificationsShareOneIncidentAndReport(t *testing.T) {
 	requireSuccess(t, admission.ForEach(t.Context(), len(receipts), 4, func(ctx context.Context, index int) (err error) {
 		receipts[index], err = sendWebhook(ctx, store, map[string]any{
 			"status": "firing", "labels": map[string]string{"alertname": "VouchersHigh", "job": "wallet"},
-			"generatorURL": "https://prometheus.example/graph?g0.tab=1&g0.expr=" + url.QueryEscape(voucherCondition+" > 100"),
+			"generatorURL": "https://prometheus.example/graph?g0.tab=1&g0.expr=" + url.QueryEscape(voucherCondition+" > 2100"),
 		})
 		return err
 	}))

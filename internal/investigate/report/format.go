@@ -43,13 +43,17 @@ func formatClock(timeNanos int64) string {
 }
 
 // DescribeAlerts returns the gap of an investigation that the firing alerts with the given names have started.
-// symptom can be empty.
-func DescribeAlerts(names []string, symptom string) string {
-	if symptom != "" {
-		return "The firing alert " + formatList(names) + " was examined as a change of " + symptom + ", and not by its threshold."
+// condition and symptom can be empty.
+func DescribeAlerts(names []string, condition, symptom string) string {
+	const maxConditionLength = 2200
+	text := "The alert " + formatList(names) + " fires"
+	if condition != "" {
+		text += " for " + shortenText(condition, maxConditionLength)
 	}
-	return "The condition of the firing alert " + formatList(names) +
-		" was not evaluated. Name its metric or its records as the symptom to examine them."
+	if symptom != "" {
+		return text + ". It was examined as " + symptom + "."
+	}
+	return text + ". Its cause was not searched by its condition. Name its metric or its records as the symptom to examine them."
 }
 
 // formatList joins the first three of names.

@@ -41,6 +41,7 @@ type Selector struct {
 	Range    time.Duration    // The sum of the ranges and offsets around a selector of metrics.
 	// KeptLabels are those for whose value in an element of the result only the selected series with that value matter.
 	KeptLabels OriginLabels
+	Slope      Direction // In which the result changes when the selected values rise.
 }
 
 // GetRequiredValue returns the value of an equality matcher of the label name, or "".
@@ -85,6 +86,7 @@ func parsePromQL(text string, promQL parser.Parser) (result Expression, _ error)
 			result.Selectors = append(result.Selectors, Selector{
 				Signal: model.Metrics, Matchers: selector.LabelMatchers, Window: max(now.Sub(time.UnixMilli(startMillis)), 0),
 				Range: max(selector.OriginalOffset+sumRanges(ancestors), 0), KeptLabels: findKeptLabels(node, ancestors),
+				Slope: findSlope(node, ancestors),
 			})
 		}
 		return nil
@@ -104,14 +106,19 @@ func sumRanges(nodes []parser.Node) (total time.Duration) {
 	return total
 }
 
-func parseLogQL(text string, promQL parser.Parser) (result Expression, err error) {
-	if result.LogQuery, err = syntax.Parse(text); err != nil {
-		return result, err
+func parseLogQL(text string, promQL parser.Parser) (Expression, error) {
+	query, err := syntax.Parse(text)
+	if err != nil {
+		return Expression{}, err
 	}
-	if result.LogQuery.Log != nil {
-		return result, errors.New("the result is log lines, but a rule needs a metric query such as count_over_time")
+	if query.Log != nil {
+		return Expression{}, errors.New("the result is log lines, but a rule needs a metric query such as count_over_time")
 	}
-	result.CreatesLabels = labelCreationPattern.MatchString(text)
+	return describeLogQuery(query, labelCreationPattern.MatchString(text), promQL)
+}
+
+func describeLogQuery(query *syntax.Query, createsLabels bool, promQL parser.Parser) (Expression, error) {
+	result := Expression{LogQuery: query, CreatesLabels: createsLabels}
 	outer, err := parsePromQL(result.LogQuery.PromQL, promQL)
 	for _, selector := range outer.Selectors {
 		name := selector.GetRequiredValue("__name__")
