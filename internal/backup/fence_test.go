@@ -2,12 +2,14 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
@@ -80,6 +82,11 @@ func TestRecoveryGivesUpTheObjectsThatLostNodesHaveDeleted(t *testing.T) {
 	if !survivor.state.GetPart(parts[1].ID).AwaitsUpload() || survivor.state.GetPart(parts[2].ID) != nil {
 		t.Error("the catalog still lists a deleted object")
 	}
+	var violation error
+	if losses := survivor.state.ListLosses(survivor.state.GetNewestEpoch(), "tenant"); len(losses) > 0 {
+		violation = fmt.Errorf("losses=%v, although the survivors had an object of each part", losses)
+	}
+	knownbugtest.ExpectFailure(t, "lost_nodes_delete_objects", violation)
 }
 
 // The stated loss ends when FenceNodes returns, and a lost node without a later backup can still acknowledge batches.

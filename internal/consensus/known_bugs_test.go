@@ -55,3 +55,27 @@ func TestDeclaringANodeLostBesideAnOldDiskLosesNoEntry(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "declare_lost_beside_old_disk", violation)
 }
+
+// The last two nodes are stopped during the commit, so they have not seen the later state of the old disks.
+func TestTwoOldDisksBesideADownVoterLoseNoEntry(t *testing.T) {
+	c := startFiveVoters(t)
+	rolledBack, lagging := c.nodes[1:3], c.nodes[3:]
+	stopNodes(lagging...)
+	firstDisk, secondDisk := rolledBack[0].disk.CloneAfterPowerLoss(c.random), rolledBack[1].disk.CloneAfterPowerLoss(c.random)
+	c.commit(testGroup, "acknowledged")
+	stopNodes(c.nodes[:3]...)
+	c.mayDiverge.Store(true)
+	rolledBack[0].disk, rolledBack[1].disk = firstDisk, secondDisk
+	startNodes(lagging...)
+	clearStamps(lagging...)
+	for _, node := range rolledBack {
+		node.reboot()
+	}
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "after", lagging[0])
+	var violation error
+	if entries := lagging[0].getMachine(testGroup).listEntries(); !slices.Contains(entries, "acknowledged") {
+		violation = fmt.Errorf(`the group continues with entries=%q, which lack "acknowledged"`, entries)
+	}
+	knownbugtest.ExpectFailure(t, "two_old_disks_beside_down_voter", violation)
+}

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 func TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests(t *testing.T) {
@@ -32,4 +34,26 @@ func TestWindowIsIncompleteWithoutAFirstLateRecord(t *testing.T) {
 		violation = fmt.Errorf("coverage=%+v lacks a record that arrives 250 s late", coverage)
 	}
 	knownbugtest.ExpectFailure(t, "first_late_record_is_no_gap", violation)
+}
+
+func TestWindowIsIncompleteWithoutARunningPodThatHasNeverDelivered(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newRelayed("ledger-0", model.Traces, 0, endOfTests)})
+	cluster.insertFacts(newFact("ledger-0", progress.FactRunning, 0), newFact("ledger-1", progress.FactRunning, 0))
+	var violation error
+	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2200)), "ledger")[0]; coverage.Complete {
+		violation = fmt.Errorf("coverage=%+v lacks the records of ledger-1", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "running_pod_without_records_is_unnoticed", violation)
+}
+
+// Lost nodes that reach neither the survivors nor the bucket can acknowledge batches for any time.
+func TestWindowLongAfterARecoveryHasItsDoubt(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests)})
+	cluster.sealEpoch(getTime(2010))
+	cluster.apply(catalog.Command{Recover: &catalog.RecoverCommand{WallTime: getTime(2010), Shards: []catalog.ShardRecovery{{Shard: 3}}}})
+	var violation error
+	if loss := cluster.services[0].findLoss(cluster.sealEpoch(getTime(2020)), model.TimeRange{Start: getTime(6000), End: getTime(6060)}); !loss.IsPossible {
+		violation = fmt.Errorf("loss=%+v over an hour after the recovery", loss)
+	}
+	knownbugtest.ExpectFailure(t, "lost_nodes_acknowledge_after_recovery", violation)
 }

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -94,4 +96,22 @@ func TestUnreachableShardPostponesASpillUnlessTheTableIsNearItsLimit(t *testing.
 			t.Errorf("max_stream_count=%d: instances=%q error=%v, expected %q", maxStreamCount, actual, err, expected)
 		}
 	}
+}
+
+func TestMovedOriginIsNotForgottenBesideAnUnreachableShard(t *testing.T) {
+	now := time.Now()
+	f := newIdleOriginsFixture(t, now)
+	f.manager.options.MaxStreamsPerTenant = 2
+	f.leader.replica.base.Streams[testStream] = &Stream{Key: testStream, Origins: newRunList(1, buildCheckoutOrigins(now, 0, "a", "b"))}
+	rpc.Register(f.transport, newerOriginsMethod, func(context.Context, newerOriginsRequest) (originTimes, error) {
+		return nil, model.Errorf(codeFenced, "an error that CallLeader does not retry")
+	})
+	if err := f.leader.replica.spill(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if instances := f.listTransferredInstances(); slices.Contains(instances, progress.ForgottenInstance) {
+		violation = fmt.Errorf("instances=%q, although both origins have newer copies", instances)
+	}
+	knownbugtest.ExpectFailure(t, "moved_origin_is_reported_as_untracked", violation)
 }

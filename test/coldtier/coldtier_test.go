@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/waittest"
 	"github.com/epochstore/epochstore/test/fault/replay"
 )
@@ -52,6 +53,8 @@ func TestColdTierOnSeaweedFS(t *testing.T) {
 	t.Parallel()
 	url := startSeaweedFS(t, "telemetry") + "/telemetry/prefix"
 	connection := verifyBackfillAndRestore(t, url)
+	// The restore need not have left an unlisted object, so this one stands for an upload that has ended after its timeout.
+	requireSuccess(t, connectBucket(t, url).Put(t.Context(), bucket.GetObjectKey(1), []byte("late")))
 	// The merged objects are deleted once the epochs that list them have expired, which takes minutes.
 	waittest.WaitForSuccess(t, 5*time.Minute, func() error {
 		status, err := connection.GetStatus(t.Context())
@@ -211,9 +214,13 @@ func verifyColdRecords(
 	}
 }
 
-func countPartObjects(t *testing.T, url string) (objectCount int) {
+func connectBucket(t *testing.T, url string) *objstore.Client {
 	objects, err := objstore.New(objstore.Options{URL: url, AccessKeyID: accessKeyID, SecretAccessKey: secretAccessKey})
 	requireSuccess(t, err)
-	requireSuccess(t, objects.List(t.Context(), "parts/", func(objstore.Object) { objectCount++ }))
+	return objects
+}
+
+func countPartObjects(t *testing.T, url string) (objectCount int) {
+	requireSuccess(t, connectBucket(t, url).List(t.Context(), "parts/", func(objstore.Object) { objectCount++ }))
 	return objectCount
 }

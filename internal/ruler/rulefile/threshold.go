@@ -27,14 +27,15 @@ func FindThreshold(rule *Rule, promQL parser.Parser) *Threshold {
 	}
 	expression, _ := promQL.ParseExpr(text)
 	for {
-		binary, isBinary := expression.(*parser.BinaryExpr)
-		if parentheses, isParenthesized := expression.(*parser.ParenExpr); isParenthesized {
-			expression = parentheses.Expr
-		} else if isBinary && binary.Op.IsSetOperator() {
-			expression = binary.LHS
-		} else if isBinary && !binary.ReturnBool {
-			return newThreshold(rule, binary, promQL)
-		} else {
+		switch typed := expression.(type) {
+		case *parser.ParenExpr:
+			expression = typed.Expr
+		case *parser.BinaryExpr:
+			if !typed.Op.IsSetOperator() {
+				return newThreshold(rule, typed, promQL)
+			}
+			expression = typed.LHS
+		default:
 			return nil
 		}
 	}
@@ -49,7 +50,7 @@ func newThreshold(rule *Rule, comparison *parser.BinaryExpr, promQL parser.Parse
 	if isConstant(measured) {
 		measured, limit, direction = limit, measured, -direction
 	}
-	if direction == 0 || !isConstant(limit) {
+	if direction == 0 || comparison.ReturnBool || !isConstant(limit) {
 		return nil
 	}
 	measurement := &Rule{}

@@ -1,0 +1,45 @@
+package promquery
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+)
+
+// buildSeriesPair returns a reader of two series of the metric m that differ only in key.
+func buildSeriesPair(key string, isRemoteWrite bool) *Reader {
+	return newTestReader(newRowEngine(slices.Concat(
+		buildCounter(blocktest.Row{key: "a", "remote_write": isRemoteWrite}, 10, 0, 600),
+		buildCounter(blocktest.Row{key: "b", "remote_write": isRemoteWrite}, 10, 7, 600))))
+}
+
+func TestReplicasOfThanosCountOnce(t *testing.T) {
+	result, _, err := buildSeriesPair("attr.replica", true).Evaluate(t.Context(), "count(m)", Steps{Start: 600_000, End: 600_000}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if count := result.(promql.Vector)[0].F; count != 1 {
+		violation = fmt.Errorf("count=%g for two replicas of one series", count)
+	}
+	knownbugtest.ExpectFailure(t, "thanos_replica_counts_twice", violation)
+}
+
+func TestListingHasEachSeriesOfAQuery(t *testing.T) {
+	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}
+	series, err := buildSeriesPair("scope", false).ListSeries(t.Context(), Selection{End: 600_000, Selectors: [][]*labels.Matcher{matchers}})
+	if err != nil || len(series) == 0 {
+		t.Fatalf("series=%v error=%v", series, err)
+	}
+	var violation error
+	if len(series) != 2 {
+		violation = fmt.Errorf("series=%v, but a query has one for each scope", series)
+	}
+	knownbugtest.ExpectFailure(t, "listing_merges_series", violation)
+}
