@@ -50,6 +50,7 @@ type Erasure struct {
 	ChangedTimes     model.TimeRange   `cbor:",omitzero"`
 	FirstChangeEpoch model.EpochNumber `cbor:",omitempty"`
 	LastChangeEpoch  model.EpochNumber `cbor:",omitempty"`
+	ChangedRows      Selector          `cbor:",omitzero"` // A superset of the tenant's masked rows. See Selector.Include.
 	// BarrierEpoch is the first epoch that reads no unmasked row of the scans that have ended.
 	BarrierEpoch model.EpochNumber `cbor:",omitempty"`
 	// MaskedEpoch is set in DeletingCopies. A part that has ended later has no unmasked row.
@@ -137,9 +138,10 @@ type ErasureProgress struct {
 // MaskCommand replaces a live Rewritten part, from the next epoch on, by one with the same rows and other values.
 // Earlier epochs keep the input.
 type MaskCommand struct {
-	Input      model.PartID
-	Output     Part
-	MaskedRows int64
+	Input       model.PartID
+	Output      Part
+	MaskedRows  int64
+	ChangedRows Selector `cbor:",omitzero"`
 }
 
 // ListErasures returns the erasures of all tenants, oldest first. The result is immutable.
@@ -286,7 +288,7 @@ func (c *contents) maskPart(erasure *Erasure, command *MaskCommand) error {
 		erasure.MaskedDerivedRows += command.MaskedRows
 		return nil
 	}
-	erasure.MaskedRows += command.MaskedRows
+	erasure.MaskedRows, erasure.ChangedRows = erasure.MaskedRows+command.MaskedRows, erasure.ChangedRows.Include(command.ChangedRows)
 	erasure.ChangedTimes, erasure.LastChangeEpoch = erasure.ChangedTimes.Union(input.Times), nextEpoch
 	if erasure.FirstChangeEpoch == 0 {
 		erasure.FirstChangeEpoch = nextEpoch

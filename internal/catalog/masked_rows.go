@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -11,11 +12,30 @@ func (e *Erasure) ChangesRowsIn(after, through model.EpochNumber) bool {
 	return e.FirstChangeEpoch != 0 && e.FirstChangeEpoch <= through && e.LastChangeEpoch > after
 }
 
-// SelectChangedRows returns a superset of the rows that e has changed so far.
-func (e *Erasure) SelectChangedRows() Selector {
-	selector := e.Selector
-	selector.Times = selector.Times.Intersect(e.ChangedTimes)
-	return selector
+// maxChangedServiceCount bounds Erasure.ChangedRows, which then has all services.
+const maxChangedServiceCount = 64
+
+// Include returns a selector of the rows of both s and other. One with empty Times has no row.
+func (s Selector) Include(other Selector) Selector {
+	if s.Times.IsEmpty() {
+		s = other
+	}
+	if other.Times.IsEmpty() {
+		return s
+	}
+	s.Times, s.Signals = s.Times.Union(other.Times), uniteSelections(s.Signals, other.Signals)
+	if s.Services = uniteSelections(s.Services, other.Services); len(s.Services) > maxChangedServiceCount {
+		s.Services = nil
+	}
+	return s
+}
+
+// uniteSelections takes an empty list for all values.
+func uniteSelections[Value cmp.Ordered](left, right []Value) []Value {
+	if len(left) == 0 || len(right) == 0 {
+		return nil
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
 }
 
 // ListRowChanges returns the erasures that pass ChangesRowsIn.

@@ -70,10 +70,11 @@ func (t *scanTask) selectsBlock(info *part.BlockInfo) bool {
 type partScan struct {
 	*Service
 	scanTask
-	masker *redact.Masker
-	reader *part.Reader
-	memory part.BlockMemory
-	result scanResult
+	masker      *redact.Masker
+	reader      *part.Reader
+	memory      part.BlockMemory
+	result      scanResult
+	changedRows catalog.Selector
 }
 
 func (s *Service) runScanTask(ctx context.Context, task scanTask) (_ scanResult, err error) {
@@ -143,6 +144,9 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 	if counts.Changed > 0 {
 		s.result.MatchedRows[info.Signal] += int64(counts.Changed)
 		s.result.MatchedTimes = s.result.MatchedTimes.Union(info.Times)
+		s.changedRows = s.changedRows.Include(catalog.Selector{
+			Tenant: info.Tenant, Signals: []model.Signal{info.Signal}, Times: counts.ChangedTimes, Services: counts.ChangedServices,
+		})
 		if s.Rewrites {
 			maskedRows = rows
 		}
@@ -162,7 +166,9 @@ func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {
 	}
 	err = s.options.Catalog.UpdateErasure(ctx, catalog.ErasureCommand{
 		ID: s.Erasure.ID, Step: s.Erasure.Step,
-		Mask: &catalog.MaskCommand{Input: s.Part.ID, Output: output, MaskedRows: s.result.countMatchedRows()},
+		Mask: &catalog.MaskCommand{
+			Input: s.Part.ID, Output: output, MaskedRows: s.result.countMatchedRows(), ChangedRows: s.changedRows,
+		},
 	})
 	if err != nil {
 		s.options.Store.Abandon(ctx, output.Locations)

@@ -18,7 +18,7 @@ func (n *node) createAlerting() (err error) {
 		MaxRequestBytes: n.admission.GetRequestLimit(admission.Read), Registerer: n.registry,
 	})
 	n.logQL = logql.NewEngine(n.queries, n.promQL)
-	log := &recordlog.Store{Snapshots: n.control, Queries: n.queries, Clock: n.control.Clock(), Write: n.ingest.Write}
+	log := &recordlog.Store{Snapshots: n.control, Queries: n.queries, Clock: n.control.Clock(), Write: n.writeDerived}
 	n.ruler, err = ruler.NewService(ruler.Options{
 		Config: n.options.Config.Rules, Control: n.control, Transport: n.transport, Log: log, PromQL: n.promQL, LogQL: n.logQL,
 		Coverage: n.coverage, MemoryBytes: n.getMemoryShare(ruleResultPercent), Registerer: n.registry, Logger: n.options.Logger,

@@ -1,15 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/derived"
 	"github.com/epochstore/epochstore/internal/erasure"
+	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/tier/disk"
@@ -22,12 +24,23 @@ func (n *node) createErasures() (err error) {
 	n.erasures, err = erasure.New(erasure.Options{
 		Directory: n.directory.getPath(erasureKeysDirectoryName), Catalog: n.control, Shards: n.shards, Store: n.store,
 		PurgeNode: n.purgeDirectory, PurgeBucket: n.purgeBucket, Logger: n.options.Logger,
-		EraseDerived: func(context.Context, catalog.Erasure, *redact.Masker) error { return nil },
-		MaskInternalRows: func(_ *catalog.Erasure, _ *redact.Masker, rows *block.Block) (*block.Block, int, error) {
-			return rows, 0, nil
-		},
+		EraseDerived: n.eraseDerivedData, MaskInternalRows: derived.MaskRows,
 	})
 	return err
+}
+
+// writeDerived is ingest.Service.Write for the store's own records. It must follow createErasures.
+func (n *node) writeDerived(ctx context.Context, request ingest.Request) (ingest.Result, error) {
+	return derived.Writer{Ingest: n.ingest.Write, AcquireMaskers: n.erasures.AcquireMaskers}.Write(ctx, request)
+}
+
+// eraseDerivedData is erasure.Options.EraseDerived.
+func (n *node) eraseDerivedData(ctx context.Context, running catalog.Erasure, masker *redact.Masker) (err error) {
+	if running.Phase == catalog.DeletingCopies { // The records of the groups are masked by now.
+		err = n.ruler.ReloadMaskedGroups(running.Selector.Tenant, masker)
+	}
+	return cmp.Or(n.rollups.PurgeErasure(running), n.lookups.CheckErasure(ctx, &running),
+		n.incidents.MaskIncidents(ctx, running.Selector.Tenant, masker), err)
 }
 
 // purgeDirectory is erasure.Options.PurgeNode.
@@ -70,6 +83,9 @@ func (n *node) checkUnlistedFiles() error {
 func (n *node) purgeBucket(ctx context.Context) error {
 	if n.backups == nil {
 		return nil
+	}
+	if err := n.lookups.DeleteUnreferencedObjects(ctx); err != nil {
+		return err
 	}
 	keys, err := n.backups.DeleteUnlistedObjects(ctx, true)
 	if len(keys) > 0 {

@@ -142,7 +142,7 @@ func (n *node) createServices() error {
 		GetDiskBytes: func() int64 { return n.store.GetDiskUsage().CapacityBytes / rollupDiskDivisor },
 	})
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
-		Snapshots: n.control, Write: n.ingest.Write, Clock: n.control.Clock(), Registerer: n.registry,
+		Snapshots: n.control, Write: n.writeDerived, Clock: n.control.Clock(), Registerer: n.registry,
 		ChooseCoordinator: n.control.ChooseSubstitute, ChooseIdleNode: n.control.ChooseIdleNode,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
 			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage, ListStalledTraces: n.coverage.ListStalledTraces,

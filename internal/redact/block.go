@@ -45,9 +45,19 @@ type blockMasker struct {
 // RowCounts is the outcome of MaskBlock.
 type RowCounts struct {
 	Changed int
+	// ChangedServices, which is sorted, and ChangedTimes are those of the changed rows.
+	ChangedServices []string
+	ChangedTimes    model.TimeRange
 	// KeptIdentity counts the rows whose service, host, source or instance the rules select. MaskBlock masks the
 	// resource, but keeps those names, by which parts are sorted and coverage knows the sender.
 	KeptIdentity int
+}
+
+func (c *RowCounts) addChangedRow(service []byte, timeNanos int64) {
+	c.Changed, c.ChangedTimes = c.Changed+1, c.ChangedTimes.Union(model.TimeRange{Start: timeNanos, End: timeNanos + 1})
+	if index, exists := slices.BinarySearch(c.ChangedServices, string(service)); !exists {
+		c.ChangedServices = slices.Insert(c.ChangedServices, index, string(service))
+	}
 }
 
 // MaskBlock masks the rows in the scope. source must have all of its columns.
@@ -64,6 +74,7 @@ func (m *Masker) MaskBlock(source *block.Block) (_ *block.Block, counts RowCount
 		b.maskColumn(index)
 	}
 	origins, hasKeptIdentity := source.FindColumn(block.ColumnOrigin, block.Bytes), map[uint32]bool{}
+	times := source.GetTimes()
 	for row, code := range origins.Codes {
 		if _, isKnown := hasKeptIdentity[code]; !isKnown {
 			hasKeptIdentity[code] = m.selectsIdentity(origins.Dictionary.Get(code))
@@ -72,7 +83,7 @@ func (m *Masker) MaskBlock(source *block.Block) (_ *block.Block, counts RowCount
 			counts.KeptIdentity++
 		}
 		if b.isRowChanged[row] {
-			counts.Changed++
+			counts.addChangedRow(block.GetOriginService(origins.Dictionary.Get(code)), times[row])
 		}
 	}
 	if counts.Changed == 0 {
@@ -293,6 +304,12 @@ func (m *Masker) selectsIdentity(data []byte) bool {
 	resource := block.GetOriginResource(data)
 	maskedResource, _ := m.maskMessage(resourceSchema, resource, position{})
 	before, after := block.ParseIdentity(resource), block.ParseIdentity(maskedResource)
+	for _, attribute := range block.ParseAttributes(maskedResource, 1) { // An earlier erasure can have masked it.
+		if text := attribute.Value.Bytes; m.MatchesKey(attribute.Key) && isMask(text) &&
+			(bytes.Equal(text, after.Host) && !isMask(identity.Host) || bytes.Equal(text, after.Service) && !isMask(identity.Service)) {
+			return true
+		}
+	}
 	return m.findRanges(identity.Service) != nil || m.findRanges(identity.Host) != nil || m.findRanges(source) != nil ||
 		!bytes.Equal(before.Service, after.Service) || !bytes.Equal(before.Host, after.Host) ||
 		!bytes.Equal(before.InstanceID, after.InstanceID)

@@ -159,7 +159,7 @@ func passesLuhn(text []byte) bool {
 }
 
 // isPartOfOtherValue reports whether the digits of card are the fraction of a short decimal number, or lie in a UUID or
-// in a hexadecimal word with the length of a trace ID or of a hash.
+// in a hexadecimal word with the length of an ID or of a hash.
 func isPartOfOtherValue(text []byte, card byteRange) bool {
 	const uuidLength, maxHexLength, minHexLetterCount = 36, 64, 3 // Track 2 data in hexadecimal has up to two letters.
 	if skipDigits(text, card.start) < card.end {
@@ -183,7 +183,14 @@ func isPartOfOtherValue(text []byte, card byteRange) bool {
 			letterCount++
 		}
 	}
-	return letterCount >= minHexLetterCount && (length == 32 || length == 40 || length == maxHexLength)
+	return letterCount >= minHexLetterCount && (length == 32 || length == 40 || length == maxHexLength) ||
+		(letterCount > 0 && length == 16 || letterCount >= minHexLetterCount && length == 24) && isLowercaseWord(text, card)
+}
+
+// isLowercaseWord reports whether word has no capital, as the format code of track 1 data is, and touches no letter.
+func isLowercaseWord(text []byte, word byteRange) bool {
+	isLetter := func(index int) bool { return index >= 0 && index < len(text) && text[index]|0x20-'a' < 26 }
+	return !isLetter(word.start-1) && !isLetter(word.end) && !bytes.ContainsAny(text[word.start:word.end], "ABCDEF")
 }
 
 // isFraction reports whether start follows the decimal point of a number. A float64 has at most 17 significant digits,

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,8 +31,9 @@ func (m *Masker) MaskProse(text string) string {
 	lines := strings.Split(text, "\n")
 	for index, line := range lines {
 		for offset := range len(line) {
-			if end := m.findValueStart(line, offset); end > 0 && !strings.Contains(line[end:min(end+maxOperatorBytes+len(maskPrefix), len(line))], maskPrefix) {
-				lines[index] = line[:end] + Mask
+			start := m.findValueStart(line, offset)
+			if start > 0 && !strings.Contains(line[start:min(start+maxOperatorBytes+len(maskPrefix), len(line))], maskPrefix) {
+				lines[index] = line[:start] + Mask
 				break
 			}
 		}
@@ -72,7 +74,9 @@ func (m *Masker) matchesField(field string) bool {
 // documentMasker is the state of one MaskJSON call.
 type documentMasker struct {
 	*Masker
-	values []string // Of selected attributes, the longest first.
+	// values are those of selected attributes, and firstWords those whose end a sentence does not show. Both are sorted
+	// from the longest.
+	values, firstWords []string
 }
 
 // jsonContext is what the enclosing fields say about a JSON value.
@@ -91,8 +95,7 @@ func (m *Masker) MaskJSON(document []byte) (maskedDocument []byte, isChanged boo
 	d, root := documentMasker{Masker: m}, gjson.ParseBytes(document)
 	if m.HasAttributeRule() {
 		d.collectValues(root, jsonContext{})
-		slices.SortFunc(d.values, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(a, b)) })
-		d.values = slices.Compact(d.values)
+		d.values, d.firstWords = sortValues(d.values), sortValues(d.firstWords)
 	}
 	maskedDocument = d.appendValue(nil, root, jsonContext{})
 	if bytes.Equal(maskedDocument, document) {
@@ -126,12 +129,40 @@ func (d *documentMasker) visitChildren(parent gjson.Result, context jsonContext,
 }
 
 func (d *documentMasker) collectValues(value gjson.Result, context jsonContext) {
-	if value.Type == gjson.JSON {
+	switch {
+	case value.Type == gjson.JSON:
 		d.visitChildren(value, context, func(_, child gjson.Result, context jsonContext) { d.collectValues(child, context) })
-	} else if text := value.String(); context.isSelected && len(text) >= minQuotedValueBytes && !strings.Contains(text, maskPrefix) &&
-		!strings.Contains(Mask, text) {
-		d.values = append(d.values, text)
+	case context.isSelected:
+		d.values = append(d.values, value.String())
 	}
+	for offset := range len(value.Str) {
+		start := d.findValueStart(value.Str, offset)
+		if start == 0 || value.Str[start-1] != '=' {
+			continue
+		}
+		if quotedText, err := strconv.QuotedPrefix(value.Str[start:]); err == nil {
+			text, _ := strconv.Unquote(quotedText)
+			d.values = append(d.values, text, quotedText[1:len(quotedText)-1])
+		} else if words := strings.Fields(value.Str[start:]); len(words) > 0 {
+			d.firstWords = append(d.firstWords, strings.TrimRight(words[0], ".,;)}"))
+		}
+	}
+}
+
+// sortValues also removes those that are too short, or whose replacement would change a mask.
+func sortValues(values []string) []string {
+	values = slices.DeleteFunc(values, func(text string) bool {
+		return len(text) < minQuotedValueBytes || strings.Contains(text, maskPrefix) || strings.Contains(Mask, text)
+	})
+	slices.SortFunc(values, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(a, b)) })
+	return slices.Compact(values)
+}
+
+func replaceValues(text string, values []string) string {
+	for _, value := range values {
+		text = strings.ReplaceAll(text, value, Mask)
+	}
+	return text
 }
 
 func (d *documentMasker) appendValue(buffer []byte, value gjson.Result, context jsonContext) []byte {
@@ -161,11 +192,7 @@ func (d *documentMasker) appendValue(buffer []byte, value gjson.Result, context 
 	if _, err := time.Parse(time.RFC3339Nano, value.Str); err == nil && !context.isUserData {
 		return append(buffer, value.Raw...)
 	}
-	text := value.Str
-	for _, quotedValue := range d.values {
-		text = strings.ReplaceAll(text, quotedValue, Mask)
-	}
-	return appendJSONString(buffer, value, d.MaskProse(text))
+	return appendJSONString(buffer, value, replaceValues(d.MaskProse(replaceValues(value.Str, d.values)), d.firstWords))
 }
 
 // appendJSONString keeps the encoding of original if text equals it.

@@ -31,6 +31,11 @@ func TestDocumentsLoseTheValuesAndKeepTheirStructure(t *testing.T) {
 				`"filter":[{"field":"attr.user.name","op":"in","value":["[REDACTED]"]},{"field":"host","op":"=","value":"h"}]}`,
 		},
 		{
+			"attribute in labels and in a sentence", redact.Rule{Attribute: "user.name"},
+			`{"labels":"{user_name=\"asha rao\", z=\"1\"}","summary":"asha rao and ravi fail","impact":"With user.name=ravi."}`,
+			`{"labels":"{user_name=\"[REDACTED]\", z=\"1\"}","summary":"[REDACTED] and [REDACTED] fail","impact":"With user.name=[REDACTED]"}`,
+		},
+		{
 			"attribute in text alone", redact.Rule{Attribute: "user.name"},
 			`{"a":"Requests with user.name=asha rao fail.\nNext line","b":"{user_name=~\"asha\"}","c":"by user.name, and superuser.name=x"}`,
 			`{"a":"Requests with user.name=[REDACTED]\nNext line","b":"{user_name=[REDACTED]","c":"by user.name, and superuser.name=x"}`,

@@ -202,7 +202,18 @@ func TestScopeLimitsTheMaskedRows(t *testing.T) {
 		t.Errorf("a scope of traces changed %+v logs", counts)
 	}
 	rows, counts := compileRules(t, redact.Rule{Pattern: "^b$"}).MaskBlock(rows)
-	if origin := rows.GetOrigin(1); counts != (redact.RowCounts{Changed: 1, KeptIdentity: 1}) || origin.Service != "b" {
+	if origin := rows.GetOrigin(1); counts.Changed != 1 || counts.KeptIdentity != 1 ||
+		!slices.Equal(counts.ChangedServices, []string{"b"}) || counts.ChangedTimes != (model.TimeRange{Start: 10, End: 11}) || origin.Service != "b" {
 		t.Errorf("MaskBlock returned %+v and service=%q, expected one row that keeps its service", counts, origin.Service)
+	}
+}
+
+func TestRepeatedErasureStillCountsAKeptHost(t *testing.T) {
+	rows := blocktest.Build("tenant", model.Logs, blocktest.Row{"time": 1, "service": "a", "host": "secret"})
+	for pass := range 2 {
+		var counts redact.RowCounts
+		if rows, counts = compileRules(t, redact.Rule{Attribute: "host.name"}).MaskBlock(rows); counts.KeptIdentity != 1 {
+			t.Errorf("pass=%d has %+v, expected one row that keeps its host", pass, counts)
+		}
 	}
 }

@@ -61,7 +61,7 @@ func (c *laterRowsCache) findAfter(ctx context.Context, set *replicaSet, previou
 		}
 	}
 	for _, erasure := range state.ListRowChanges(previous.Epoch, math.MaxUint64) {
-		ranges[erasure.Selector.Tenant] = append(ranges[erasure.Selector.Tenant], getMaskedTimes(erasure.SelectChangedRows())...)
+		ranges[erasure.Selector.Tenant] = append(ranges[erasure.Selector.Tenant], getMaskedTimes(erasure.ChangedRows)...)
 	}
 	result := &laterRows{throughEpoch: c.epoch, added: map[string]segment.TimeSet{}}
 	for tenant := range ranges {

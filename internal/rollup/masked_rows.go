@@ -31,7 +31,7 @@ func (r *replica) discardMaskedRows(erasures []*catalog.Erasure, next *position)
 		if current, _ := r.getPosition(); current.Epoch == 0 || !erasure.ChangesRowsIn(current.Epoch, next.Epoch) {
 			continue
 		}
-		rows, services := erasure.SelectChangedRows(), []string{segment.AllServices}
+		rows, services := erasure.ChangedRows, []string{segment.AllServices}
 		if len(rows.Services) > 0 {
 			services = slices.DeleteFunc(slices.Clone(rows.Services), func(service string) bool {
 				return GetPartition(rows.Tenant, service) != r.partition
@@ -58,7 +58,7 @@ func (s *replicaSet) listChangingTimes(tenant string) (times segment.TimeSet) {
 	erasures := s.options.Catalog.State().ListErasures()
 	for index := range erasures {
 		if erasure := &erasures[index]; erasure.Phase == catalog.ErasingRows && erasure.Selector.Tenant == tenant {
-			times = times.Union(getMaskedTimes(erasure.SelectChangedRows()))
+			times = times.Union(getMaskedTimes(erasure.ChangedRows))
 		}
 	}
 	return times

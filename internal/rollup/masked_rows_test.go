@@ -39,20 +39,25 @@ func (c *testCluster) ingestErasedName(epochCount int, name string) {
 }
 
 // maskPart does what the scan of the erasure with ID 1 does.
-func (c *testCluster) maskPart(masker *redact.Masker, entry *catalog.Part) {
+func (c *testCluster) maskPart(masker *redact.Masker, entry *catalog.Part, listsServices bool) {
 	reader, err := c.OpenPart(c.t.Context(), entry)
 	c.requireSuccess(err)
+	var changedRows catalog.Selector
 	file, err := reader.ReplaceBlocks(c.t.Context(), func(blockIndex int) (*block.Block, error) {
 		rows, err := reader.ReadBlock(c.t.Context(), blockIndex, nil)
 		if err == nil && rows.Tenant == testTenants[0] {
 			if rows, counts := masker.MaskBlock(rows); counts.Changed > 0 {
+				changedRows = changedRows.Include(catalog.Selector{Tenant: rows.Tenant, Times: counts.ChangedTimes})
+				if listsServices {
+					changedRows.Services = testServices[:2]
+				}
 				return rows, nil
 			}
 		}
 		return nil, err
 	})
 	if c.requireSuccess(err); file != nil {
-		mask := &catalog.MaskCommand{Input: entry.ID, Output: c.storePart(*file)}
+		mask := &catalog.MaskCommand{Input: entry.ID, Output: c.storePart(*file), ChangedRows: changedRows}
 		c.applyCommand(catalog.Command{Erasure: &catalog.ErasureCommand{ID: 1, Mask: mask}})
 	}
 }
@@ -82,9 +87,6 @@ func TestErasureChangesNoSnapshotAndLeavesNoCell(t *testing.T) {
 			t.Parallel()
 			c, random := newTestCluster(t, 3), rand.New(rand.NewPCG(seed, 0))
 			selector := catalog.Selector{Tenant: testTenants[0], Times: model.AllTime}
-			if seed%2 == 1 {
-				selector.Services = testServices[:2]
-			}
 			c.ingestErasedName(20, erasedName)
 			c.flushAndMerge()
 			c.completeAll()
@@ -104,7 +106,7 @@ func TestErasureChangesNoSnapshotAndLeavesNoCell(t *testing.T) {
 				}
 			}
 			for _, entry := range c.state.ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.Kind == catalog.Rewritten }) {
-				c.maskPart(masker, entry)
+				c.maskPart(masker, entry, seed%2 == 1)
 				if random.IntN(3) == 0 && seed/2 != 1 {
 					verifyReads()
 				}
