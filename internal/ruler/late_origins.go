@@ -155,7 +155,7 @@ func (f *lateOriginFinder) listOrigins(current *alert) (names []string, firstSto
 	}
 	firstStop = math.MaxInt64
 	for _, origin := range f.lateOrigins {
-		if !origin.loss.IsEmpty() && (scope.isEmpty() || origin.loss.End <= f.getQueryTime().Add(-f.window.raw).UnixNano()) {
+		if !origin.loss.IsEmpty() && (scope.isEmpty() || origin.loss.End <= f.getQueryTime().Add(-f.window.ranges).UnixNano()) {
 			continue
 		}
 		if (origin.service == "" || scope.contains(origin.signal, origin.service)) &&

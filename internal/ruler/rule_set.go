@@ -135,6 +135,7 @@ func (s *ruleSet) listInputs(rules ...*rulefile.Rule) (inputs []rulefile.Selecto
 // inputWindow is the time for which data can affect a rule.
 type inputWindow struct {
 	raw              time.Duration // For the records of senders, also through recording rules.
+	ranges           time.Duration // raw without the lookback of instant selectors, which newer samples end.
 	recorded         time.Duration // For the samples of one evaluation of recording rules.
 	hasRecordedRange bool          // The rule depends on recorded samples before the newest.
 }
@@ -147,10 +148,10 @@ func (s *ruleSet) computeInputWindow(rule *rulefile.Rule, byRule map[*rulefile.R
 	}
 	byRule[rule] = window
 	for _, selector := range rule.Selectors {
-		window.raw = max(window.raw, selector.Window)
+		window.raw, window.ranges = max(window.raw, selector.Window), max(window.ranges, selector.Range)
 		for _, source := range s.listProducers(selector) {
 			upstream := s.computeInputWindow(source.rule, byRule)
-			window.raw = max(window.raw, selector.Window+upstream.raw)
+			window.raw, window.ranges = max(window.raw, selector.Window+upstream.raw), max(window.ranges, selector.Range+upstream.ranges)
 			window.recorded = max(window.recorded, selector.Range+source.group.Interval+upstream.recorded)
 			window.hasRecordedRange = window.hasRecordedRange || upstream.hasRecordedRange || selector.Range > 0
 		}

@@ -218,6 +218,19 @@ func expectText(t *testing.T, text string, substrings ...string) {
 	}
 }
 
+func TestTemplateBeyondItsLimitFailsOnlyItsRule(t *testing.T) {
+	t.Parallel()
+	_, store := startCluster(t, "rules: {evaluation_interval: 1s}")
+	putRules(t, store, `groups: [{name: templates, rules: [
+		{alert: Large, expr: vector(1), annotations: {text: '{{ $x := "x" }}{{ range 60 }}{{ $x = print $x $x }}{{ end }}'}},
+		{alert: Small, expr: vector(1), labels: {sum: '{{ query "vector(2) + 3" | first | value }}'}}]}]`)
+	rules := waitForEvaluation(t, store, time.Now())[0].Rules
+	expectText(t, rules[0].LastError, `expand "text"`, "limit_bytes=8388608")
+	if alerts := rules[1].Alerts; len(alerts) != 1 || alerts[0].Labels["sum"] != "5" {
+		t.Errorf("alerts=%+v, expected one with the result of its query", alerts)
+	}
+}
+
 func TestRulesSurviveABadFileAndARestore(t *testing.T) {
 	t.Parallel()
 	pages := startPager(t)

@@ -38,7 +38,7 @@ type Selector struct {
 	Matchers []*labels.Matcher
 	Window   time.Duration    // How far before the evaluation time it can read.
 	Log      *syntax.LogQuery // Nil for metrics.
-	Range    time.Duration    // The sum of the ranges and offsets around a selector of metrics.
+	Range    time.Duration    // The sum of the ranges and offsets around it.
 	// KeptLabels are those for whose value in an element of the result only the selected series with that value matter.
 	KeptLabels OriginLabels
 	Slope      Direction // In which the result changes when the selected values rise.
@@ -131,6 +131,7 @@ func describeLogQuery(query *syntax.Query, createsLabels bool, promQL parser.Par
 		}
 		result.Selectors = append(result.Selectors, Selector{
 			KeptLabels: selector.KeptLabels, Signal: model.Logs, Matchers: aggregation.Log.Matchers, Window: aggregation.Range + aggregation.Offset, Log: &aggregation.Log,
+			Range: aggregation.Range + aggregation.Offset,
 		})
 	}
 	return result, err
