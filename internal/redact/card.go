@@ -41,6 +41,13 @@ var separators = [...]string{
 	" ", "-", ".", "_", "+", "\t", "%20", "%2D", "%2d", "\u00a0", "\u2009", "\u202f", "\u2010", "\u2011", "\u2013",
 }
 
+var startsSeparator = func() (isFirstByte [256]bool) {
+	for _, separator := range separators {
+		isFirstByte[separator[0]] = true
+	}
+	return isFirstByte
+}()
+
 var uuidExpression = regexp.MustCompile(`(?i)[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
 
 func isDigit(character byte) bool { return character-'0' < 10 }
@@ -129,10 +136,10 @@ func getCardLengths(text []byte) int {
 }
 
 func skipSeparators(text []byte, offset int) int {
-	for range maxSeparatorCount {
+	for count := 0; count < maxSeparatorCount && offset < len(text) && startsSeparator[text[offset]]; count++ {
 		start := offset
-		for _, separator := range separators {
-			if offset < len(text) && text[offset] == separator[0] && bytes.HasPrefix(text[offset:], []byte(separator)) {
+		for _, separator := range &separators {
+			if text[offset] == separator[0] && bytes.HasPrefix(text[offset:], []byte(separator)) {
 				offset += len(separator)
 				break
 			}

@@ -116,7 +116,8 @@ type position struct {
 	isIdentifier bool
 	depth        int32
 	// keyPaths has the keys of the enclosing maps, joined from each of them inward. Only attribute rules need it.
-	keyPaths *[]string
+	keyPaths   *[]string
+	candidates *candidateIndex // Optional.
 }
 
 // maskMessage returns data itself if nothing changes.
@@ -160,6 +161,9 @@ func rewriteFields(
 
 func (m *Masker) maskField(current field, content []byte, context position) ([]byte, bool) {
 	const traceIDBytes, spanIDBytes = 16, 8
+	if context.candidates != nil && context.candidates.excludes(content) {
+		return content, false
+	}
 	switch current.kind {
 	case textField:
 		return m.maskText(content, context.isIdentifier)

@@ -55,8 +55,14 @@ func (m *Masker) MaskPayload(
 		requestSchema, exactPayload = requestSchemas[signal], otlp.GetExactBytes(payload)
 	case otlp.FormatRemoteWrite1:
 	}
+	var context position
+	if len(m.patterns)+len(m.attributeKeys) == 0 {
+		if context.candidates = newCandidateIndex(exactPayload); context.candidates.excludes(exactPayload) {
+			return payload, false
+		}
+	}
 	maskedPayload, isChanged = rewriteFields(exactPayload, func(number uint64, content []byte) ([]byte, bool) {
-		maskedContent, isChanged := m.maskField(requestSchema.getField(number), content, position{})
+		maskedContent, isChanged := m.maskField(requestSchema.getField(number), content, context)
 		return maskedContent, isChanged &&
 			(m.scope.hasAllRecords() || m.scope.hasRecordOf(format, signal, wire.AppendDelimitedField(nil, int(number), content)))
 	})

@@ -217,3 +217,34 @@ func TestRepeatedErasureStillCountsAKeptHost(t *testing.T) {
 		}
 	}
 }
+
+// The card rule alone skips the fields without a candidate. A second rule makes it parse them all.
+func TestCandidateIndexMissesNoCard(t *testing.T) {
+	indexed, parsing := compileRules(t, cardRule), compileRules(t, cardRule, redact.Rule{Attribute: "absent"})
+	words := []string{
+		card, "4222222222222", "4111 1111 1111 1111", "3782%20822463%2010005", "4111\u2013 1111-1111.1111", "4222 2222 2222 2",
+		"x", " ", "7", "%22", strings.Repeat("y", 30), strings.Repeat("y", 17),
+	}
+	texts := rapid.Map(rapid.SliceOfN(rapid.SampledFrom(words), 0, 4), func(words []string) block.Value {
+		return block.NewString(strings.Join(words, ""))
+	})
+	values := rapid.OneOf(texts, texts, rapid.SampledFrom([]block.Value{
+		block.NewInt(4222222222222), block.NewInt(-4111111111111111), block.NewInt(6200000000000000000),
+		block.NewFloat(4222222222222), block.NewFloat(-4111111111111111), block.NewInt(7),
+	}))
+	rapid.Check(t, func(generator *rapid.T) {
+		var scope []byte
+		for _, body := range rapid.SliceOfN(values, 1, 20).Draw(generator, "bodies") {
+			record := wire.AppendDelimitedField(nil, 5, body.AppendAnyValue(nil))
+			for _, value := range rapid.SliceOfN(values, 0, 2).Draw(generator, "attributes") { // Their tag is the digit 2.
+				record = block.AppendKeyValue(record, 6, texts.Draw(generator, "key").Bytes, value)
+			}
+			scope = wire.AppendDelimitedField(scope, 2, record)
+		}
+		payload := wire.AppendDelimitedField(nil, 1, wire.AppendDelimitedField(nil, 2, scope))
+		actual, _ := indexed.MaskPayload(otlp.FormatOTLP, model.Logs, payload)
+		if expected, _ := parsing.MaskPayload(otlp.FormatOTLP, model.Logs, payload); !bytes.Equal(actual, expected) {
+			generator.Fatalf("got %q, expected %q", actual, expected)
+		}
+	})
+}
