@@ -71,6 +71,8 @@ type Acknowledgement struct {
 	// The tenant that has the batch, and its limits. They are zero in a response of release 0.3.0 or earlier.
 	Tenant                                           string
 	MaxAttributes, MaxNestingDepth, RetentionSeconds int
+	// The retention of each signal, or zero if that is RetentionSeconds.
+	MetricsRetentionSeconds, TracesRetentionSeconds, LogsRetentionSeconds int
 	// The node's limit on a decoded batch, and the cluster's version. They are zero in such a response too.
 	MaxDecodedBytes, ClusterVersion int
 	// RedactionRevision is Redaction.Revision of the tenant.
@@ -128,6 +130,9 @@ func (c *Client) sendBatch(ctx context.Context, batch Batch, binarySource string
 	result.MaxAttributes, _ = strconv.Atoi(response.Header.Get("X-Max-Attributes"))
 	result.MaxNestingDepth, _ = strconv.Atoi(response.Header.Get("X-Max-Nesting-Depth"))
 	result.RetentionSeconds, _ = strconv.Atoi(response.Header.Get("X-Retention-Seconds"))
+	result.MetricsRetentionSeconds, _ = strconv.Atoi(response.Header.Get("X-Retention-Seconds-Metrics"))
+	result.TracesRetentionSeconds, _ = strconv.Atoi(response.Header.Get("X-Retention-Seconds-Traces"))
+	result.LogsRetentionSeconds, _ = strconv.Atoi(response.Header.Get("X-Retention-Seconds-Logs"))
 	result.MaxDecodedBytes, _ = strconv.Atoi(response.Header.Get("X-Max-Decoded-Bytes"))
 	result.ClusterVersion, _ = strconv.Atoi(response.Header.Get("X-Cluster-Version"))
 	result.RedactionRevision, _ = strconv.ParseUint(response.Header.Get("X-Redaction-Revision"), 10, 64)

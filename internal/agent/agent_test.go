@@ -39,6 +39,7 @@ type mockStore struct {
 	tenant   string
 
 	retentionSeconds int
+	shorterSignal    string // Has a tenth of retentionSeconds.
 	unknownKey       string
 	isRelease030     bool
 	maxDecodedBytes  int
@@ -57,6 +58,9 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set("X-Batch-Status", "stored")
 	writer.Header().Set("X-Scope-OrgID", m.tenant)
 	writer.Header().Set("X-Retention-Seconds", strconv.Itoa(m.retentionSeconds))
+	if m.shorterSignal != "" {
+		writer.Header().Set("X-Retention-Seconds-"+m.shorterSignal, strconv.Itoa(m.retentionSeconds/10))
+	}
 	writer.Header().Set("X-Max-Attributes", strconv.Itoa(testMaxAttributes))
 	if !m.isRelease030 {
 		writer.Header().Set("X-Cluster-Version", "4")

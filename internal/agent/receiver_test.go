@@ -161,6 +161,18 @@ func TestRecordBeforeTheRetentionIsReportedToItsSender(t *testing.T) {
 	}
 }
 
+func TestRetentionOfASignalAppliesOnlyToItsRecords(t *testing.T) {
+	for signal, expected := range map[string]int64{"Logs": 1, "Traces": 0} {
+		h := newHarness(t)
+		h.store.tenant, h.store.retentionSeconds, h.store.shorterSignal = "cards", 86400, signal
+		h.contactStore()
+		result, err := h.receiveRequests().Write(t.Context(), newLogRequest(time.Now().Add(-23*time.Hour).UnixNano(), ""))
+		if err != nil || result.RejectedCount != expected {
+			t.Errorf("shorter_signal=%s: result=%+v error=%v, expected %d rejected", signal, result, err, expected)
+		}
+	}
+}
+
 func TestCheckedKeyNeedsNoStoreAfterARestart(t *testing.T) {
 	h := newHarness(t)
 	h.store.tenant = "cards"

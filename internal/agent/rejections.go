@@ -29,7 +29,7 @@ func getDecodeOptions(signal model.Signal, clock *storeClock, tenant *storeTenan
 		Signal: signal, Limits: tenant.getLimits(), ReceiveTime: time.Now().UnixNano(), MaxTime: clock.getMaxRecordTime(),
 	}
 	if storeTime, isKnown := clock.estimateTime(); isKnown {
-		options.MinTime = tenant.getMinRecordTime(min(storeTime, options.ReceiveTime))
+		options.MinTime = tenant.getMinRecordTime(signal, min(storeTime, options.ReceiveTime))
 		// The store's time is rounded to seconds, so it replaces only a wrong host clock.
 		if time.Duration(storeTime-options.ReceiveTime).Abs() > model.MaxClockOffset+time.Second {
 			options.ReceiveTime = storeTime

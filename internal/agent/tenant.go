@@ -38,6 +38,8 @@ type tenantDescription struct {
 	MaxNestingDepth  int    `json:"max_nesting_depth"`
 	RetentionSeconds int    `json:"retention_seconds"`
 	MaxDecodedBytes  int    `json:"max_decoded_bytes"`
+	// SignalRetentionSeconds overrides RetentionSeconds where it is not zero.
+	SignalRetentionSeconds [model.SignalCount]int `json:"signal_retention_seconds,omitzero"`
 }
 
 // savedTenant is the content of tenantFileName.
@@ -88,6 +90,10 @@ func (t *storeTenant) observeAcknowledgement(acknowledgement client.Acknowledgem
 	description := tenantDescription{
 		t.description.Credentials, acknowledgement.Tenant, acknowledgement.MaxAttributes, acknowledgement.MaxNestingDepth,
 		acknowledgement.RetentionSeconds, acknowledgement.MaxDecodedBytes,
+		[...]int{
+			model.Metrics: acknowledgement.MetricsRetentionSeconds, model.Traces: acknowledgement.TracesRetentionSeconds,
+			model.Logs: acknowledgement.LogsRetentionSeconds,
+		},
 	}
 	if description.Name == "" || description == t.description {
 		return nil
@@ -140,15 +146,16 @@ func (t *storeTenant) getMaxDecodedBytes() int {
 	return t.description.MaxDecodedBytes
 }
 
-// getMinRecordTime returns a time before which the store rejects records at storeTime, or 0.
-func (t *storeTenant) getMinRecordTime(storeTime int64) int64 {
+// getMinRecordTime returns a time before which the store rejects records of signal at storeTime, or 0.
+func (t *storeTenant) getMinRecordTime(signal model.Signal, storeTime int64) int64 {
 	const margin = time.Hour // The store counts from a replicated time, which can be behind its clock.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.description.RetentionSeconds <= 0 {
+	retentionSeconds := cmp.Or(t.description.SignalRetentionSeconds[signal], t.description.RetentionSeconds)
+	if retentionSeconds <= 0 {
 		return 0
 	}
-	return max(0, storeTime-int64(margin)-int64(t.description.RetentionSeconds)*int64(time.Second))
+	return max(0, storeTime-int64(margin)-int64(retentionSeconds)*int64(time.Second))
 }
 
 // resolveRequest returns the tenant that owns a request with the given headers, or "" if that is not known yet. It

@@ -250,6 +250,16 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/ServiceNames'}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/usage:
+    get:
+      operationId: getUsage
+      summary: Get the retention and the stored bytes of each signal, and those of the largest services
+      parameters:
+        - {name: service, in: query, schema: {type: array, items: {type: string}}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 100}}
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/TenantUsage'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/investigations:
     post:
       operationId: investigate
@@ -989,6 +999,39 @@ components:
         service_count: {type: integer, format: int64}
         unhealthy_count: {type: integer, format: int64}
         expired: {type: string}
+    TenantUsage:
+      type: object
+      additionalProperties: false
+      description: One copy of each current part, in any tier.
+      required: [bytes, signals, services, service_count, sampled, unattributed_bytes]
+      properties:
+        bytes: {type: integer, format: int64}
+        signals:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [signal, bytes, retention_seconds]
+            properties:
+              signal: {type: string, enum: [metrics, traces, logs]}
+              bytes: {type: integer, format: int64}
+              retention_seconds: {type: integer, format: int64}
+              expired_before: {$ref: '#/components/schemas/Time'}
+        services:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [service, bytes, metrics_bytes, traces_bytes, logs_bytes]
+            properties:
+              service: {type: string}
+              bytes: {type: integer, format: int64}
+              metrics_bytes: {type: integer, format: int64}
+              traces_bytes: {type: integer, format: int64}
+              logs_bytes: {type: integer, format: int64}
+        service_count: {type: integer, description: Includes the services that are not listed.}
+        sampled: {type: boolean, description: The bytes of services are estimated from a sample of the parts.}
+        unattributed_bytes: {type: integer, format: int64, description: Of unreadable parts.}
     ServiceNames:
       type: object
       additionalProperties: false

@@ -38,7 +38,7 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 		newDevCommand(), newDemoCommand(), newServerCommand(), newAgentCommand(), newObjectStoreCommand(),
 		newLoadgenCommand(), newLoginCommand(), newLogoutCommand(),
 		newInvestigateCommand(), newQueryCommand(), newCompareCommand(), newMCPCommand(), newSnapshotCommand(),
-		newChangesCommand(), newRulesCommand(), newIncidentsCommand(), newOriginsCommand(), newAdminCommand(),
+		newChangesCommand(), newRulesCommand(), newIncidentsCommand(), newOriginsCommand(), newUsageCommand(), newAdminCommand(),
 	)
 	root.SetArgs(arguments)
 	root.SetOut(output)

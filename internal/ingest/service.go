@@ -75,7 +75,8 @@ type Result struct {
 	SampleCount, HistogramCount, ExemplarCount int64
 	// Limits and Retention are the tenant's. An agent applies them before it acknowledges a request.
 	Limits          otlp.Limits
-	Retention       time.Duration
+	Retention       time.Duration // That of the longest of SignalRetention.
+	SignalRetention config.SignalRetention
 	MaxDecodedBytes int // Of this node.
 	ClusterVersion  model.ClusterVersion
 	// RedactionRevision tells an agent when to fetch the tenant's rules.
@@ -231,8 +232,8 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	s.metrics.observeAcknowledgement(request.Signal, result.Duplicate, startedAt)
 	tenant := s.getTenant(request.Tenant)
 	result.Limits = otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth}
-	result.Retention, result.MaxDecodedBytes = tenant.Retention, s.getMaxDecodedBytes()
 	result.ClusterVersion, result.RedactionRevision = s.options.Catalog.GetClusterVersion(), rules.Revision
+	result.Retention, result.SignalRetention, result.MaxDecodedBytes = tenant.Retention, tenant.SignalRetention, s.getMaxDecodedBytes()
 	return result, nil
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/queryapi"
 	"github.com/epochstore/epochstore/internal/api/redactionapi"
 	"github.com/epochstore/epochstore/internal/api/ruleapi"
+	"github.com/epochstore/epochstore/internal/api/usageapi"
 	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/audit"
 	"github.com/epochstore/epochstore/internal/backup"
@@ -48,6 +49,7 @@ import (
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/tier/mover"
 	"github.com/epochstore/epochstore/internal/ui"
+	"github.com/epochstore/epochstore/internal/usage"
 )
 
 const (
@@ -213,6 +215,9 @@ func (n *node) registerInterfaces(router *api.Router) {
 	investigateapi.Register(router.WithReadKind(catalog.ReadInvestigation), n.investigations)
 	changeapi.Register(router.WithReadKind(catalog.ReadInvestigation), n.ingest, n.investigations.Engine,
 		n.coverage.GetReadCoverage)
+	usageapi.Register(router, usage.NewMeter(usage.Options{
+		GetState: n.control.State, ListListedParts: n.archive.ListParts, OpenPart: n.store.OpenUncachedPart,
+	}), n.getTenant)
 	if n.backups != nil {
 		backupapi.Register(router.WithAuditedText(), n.backups)
 	}

@@ -221,6 +221,7 @@ func (m *merger) addRun(ctx context.Context, run *cursor) error {
 func (m *merger) getOutput() *writer {
 	if m.output == nil {
 		m.output = newWriter(m.yield)
+		m.output.isMerge = true
 	}
 	return m.output
 }

@@ -28,9 +28,11 @@ type writer struct {
 	maxBytes   int64                 // Of data. Zero selects no limit.
 	indexBytes int                   // The memory of blocks and schema.
 
+	serviceBytes          []byte // See serviceBytesSection.
 	seriesIndexes         seriesIndexWriters
 	hasOneSourcePerSignal bool // appendRows is called once for each tenant and signal.
 
+	isMerge           bool
 	hasOversizedBlock bool // The buffers of the encoder have grown too large to keep.
 }
 
@@ -131,6 +133,9 @@ func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes i
 		case column.Name == block.ColumnTraceID && column.Type == block.Bytes:
 			filters[traceFilter] = buildTraceFilter(&w.encoder.interner.Dictionary)
 		}
+	}
+	if len(info.Services) > 1 && w.isMerge {
+		w.serviceBytes = appendServiceBytes(w.serviceBytes, len(w.blocks), &info, source, bodies)
 	}
 	info.Columns = slices.DeleteFunc(info.Columns, func(column ColumnInfo) bool { return column.ValueCount == 0 })
 	slices.SortFunc(info.Columns, compareColumns)
@@ -286,6 +291,9 @@ func (w *writer) finish(sections map[string][]byte) (File, error) {
 		w.filterPages[filter] = w.appendFilterPages(w.filters[filter])
 	}
 	sections = w.seriesIndexes.addSections(sections)
+	if len(w.serviceBytes) > 0 {
+		sections[serviceBytesSection] = w.serviceBytes
+	}
 	for _, name := range slices.Sorted(maps.Keys(sections)) {
 		start := len(w.data)
 		w.data = pack.AppendCompressed(w.data, sections[name])

@@ -87,6 +87,11 @@ func (s *Store) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader
 	return s.openSource(ctx, &partSource{store: s, entry: entry, ranges: s.coldRanges, readsDamagedCopy: true})
 }
 
+// OpenUncachedPart is OpenPart for a survey of many parts, which must not displace the indexes of queries from the caches.
+func (s *Store) OpenUncachedPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
+	return part.Open(ctx, &partSource{store: s, entry: entry, readsDamagedCopy: true}, entry.SizeBytes, entry.TailBytes)
+}
+
 // OpenMergeInput is OpenPart, but reads no damaged copy, and caches all remote reads in ranges unless that is nil.
 func (s *Store) OpenMergeInput(ctx context.Context, entry *catalog.Part, ranges *RangeCache) (*part.Reader, error) {
 	return s.openSource(ctx, &partSource{store: s, entry: entry, ranges: ranges, cachesRemoteFiles: true})

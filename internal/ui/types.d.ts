@@ -39,6 +39,11 @@ interface Overview {
   start: string; step_seconds: number; services: ServiceSeries[]; service_count: number; unhealthy_count: number;
 }
 
+interface Usage {
+  sampled: boolean;
+  services: { service: string; bytes: number; metrics_bytes: number; traces_bytes: number; logs_bytes: number }[];
+}
+
 interface Gap {
   service: string; signal: Signal; complete: boolean; status?: string; covered_through: string;
   lagging_sources: string[] | null; lag_seconds: number;

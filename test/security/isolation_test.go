@@ -140,7 +140,7 @@ var (
 	// routesWithoutSnapshot read no epoch that the client selects.
 	routesWithoutSnapshot = []string{
 		"mcp", "buildinfo", "rules", "alerts", "snapshots", "alertmanager", "investigations", "rule-files", "rule-files/{name}",
-		"incidents", "incidents/{id}", "incidents/{id}/markdown",
+		"incidents", "incidents/{id}", "incidents/{id}/markdown", "usage",
 	}
 	// routesWithoutRecords return no text of any record.
 	routesWithoutRecords = []string{

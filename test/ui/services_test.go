@@ -74,6 +74,7 @@ func TestServicesShowOnlyDeliveredTimes(t *testing.T) {
 		b.expectText(".service.late .badge", "data is late")
 		b.expectText(".service figcaption strong", "20/s")
 		b.expectText("p", "0 unhealthy of 1")
+		b.expectText(".service .stored", "stored: metrics 0 B, traces")
 		b.checkLayout("services-late")
 		for _, view := range []string{"services?tenant=late", "services?tenant=late&start=-15m"} {
 			b.open(view)

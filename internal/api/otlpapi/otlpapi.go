@@ -127,6 +127,11 @@ func (h *handler) storeBatch(
 		header["X-Max-Nesting-Depth"] = []string{strconv.Itoa(result.Limits.MaxNestingDepth)}
 	}
 	header["X-Retention-Seconds"] = []string{strconv.Itoa(int(result.Retention.Seconds()))}
+	for signal, period := range result.SignalRetention.ListPeriods() {
+		if period < result.Retention { // An agent of release 0.4.0 applies X-Retention-Seconds to all signals.
+			header.Set("X-Retention-Seconds-"+model.Signal(signal).String(), strconv.Itoa(int(period.Seconds())))
+		}
+	}
 	header["X-Max-Decoded-Bytes"] = []string{strconv.Itoa(result.MaxDecodedBytes)}
 	header["X-Cluster-Version"] = []string{strconv.Itoa(int(result.ClusterVersion))}
 	if result.RedactionRevision != 0 {

@@ -30,7 +30,7 @@ func (r CoverageReader) SetHeaders(
 	ctx context.Context, header http.Header, snapshot catalog.Snapshot, requests ...*query.Request,
 ) {
 	worst := coverage.ReadCoverage{CoveredThrough: math.MaxInt64}
-	var isPartlyExpired, isWhollyExpired bool
+	hasExpired := false
 	for _, request := range requests {
 		result, err := r.readCoverage(ctx, snapshot, request)
 		if err != nil {
@@ -38,11 +38,9 @@ func (r CoverageReader) SetHeaders(
 			return
 		}
 		worst.Add(result)
-		isPartlyExpired = isPartlyExpired || snapshot.HasExpired(request.Signal, int64(request.Start))
-		isWhollyExpired = isWhollyExpired || request.End != 0 && snapshot.HasExpired(request.Signal, int64(request.End)-1)
+		hasExpired = hasExpired || snapshot.HasExpired(request.Signal, int64(request.Start))
 	}
-	// A range that starts before the retention must still reveal the senders that are late at its end.
-	if isPartlyExpired && worst.Status <= coverage.StatusNotYetDue || isWhollyExpired && worst.Status != coverage.StatusLost {
+	if hasExpired && worst.Status != coverage.StatusLost {
 		header.Set(client.HeaderCoverage, "expired")
 	} else {
 		header.Set(client.HeaderCoverage, worst.String())

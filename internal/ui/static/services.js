@@ -8,6 +8,7 @@ import { buildLink, openLink } from "./links.js";
 import { createLiveBox } from "./loading.js";
 import { evaluateMeasure, measures } from "./measures.js";
 import { createRangeFields, resolveWindow } from "./time_fields.js";
+import { createStoredBytes, fetchUsage, resetUsage } from "./usage.js";
 
 const pageSize = 20;
 /** @type {Record<string, string>} */
@@ -35,9 +36,10 @@ function getLastMinute(window) {
 /**
  * @param {Overview} overview @param {ServiceSeries} series @param {TimeWindow} window
  * @param {ViewParameters} range The range that the user chose, if any. @param {RecentOverview[]} recents
- * @param {Promise<Change[] | null>} changes Those of all services of overview. @returns {HTMLElement}
+ * @param {Promise<Change[] | null>} changes Those of all services of overview.
+ * @param {Promise<Usage | null>} usage Likewise. @returns {HTMLElement}
  */
-function createServiceCard(overview, series, window, range, recents, changes) {
+function createServiceCard(overview, series, window, range, recents, changes, usage) {
   const { service, symptoms } = series;
   const deliveredWindow = getDeliveredWindow(window, series);
   const [recent] = recents.filter((other) => other.window.end === getLastMinute(deliveredWindow).end);
@@ -65,6 +67,7 @@ function createServiceCard(overview, series, window, range, recents, changes) {
       symptoms.map(({ kind, onset }) =>
         createBadge(`${symptomLabels[kind] ?? kind} since ${formatTime(onset).slice(11)}`)),
       series.late_since && createBadge(`data is late after ${formatTime(series.late_since).slice(11, 19)}`),
+      createStoredBytes(usage, service),
       createBox("spacer"),
       createBox("links", Object.entries(views).map(([label, view]) =>
         createLink(buildLink(view, { service, ...range }), label)))),
@@ -107,6 +110,7 @@ async function loadServices(parameters) {
   const offset = Number(parameters.offset ?? 0);
   const chartWindow = { ...window, end: formatTimestamp(Math.min(Date.parse(window.end), getNewestTime(overview))) };
   const changes = fetchChanges(chartWindow, services.map(({ service }) => service), overview.snapshot);
+  const usage = fetchUsage(services.map(({ service }) => service));
   const recents = await fetchRecentOverviews(overview, chartWindow);
   /** @param {number} pageOffset */
   const buildPageLink = (pageOffset) => buildLink("services", { ...parameters, offset: `${Math.max(0, pageOffset)}` });
@@ -114,7 +118,7 @@ async function loadServices(parameters) {
     createNote(createElement("strong", {}, `${unhealthyCount} unhealthy of ${serviceCount}.`),
       " Figures are of the last minute of the range whose data has arrived. Drag over a chart to investigate that time."),
     overview.expired && createNote(createElement("strong", {}, overview.expired), " Charts and symptoms lack them."),
-    services.map((series) => createServiceCard(overview, series, chartWindow, { start, end }, recents, changes)),
+    services.map((series) => createServiceCard(overview, series, chartWindow, { start, end }, recents, changes, usage)),
     createPager({
       "Previous page": offset > 0 && buildPageLink(offset - pageSize),
       "Next page": offset + pageSize < serviceCount && buildPageLink(offset + pageSize),
@@ -130,5 +134,6 @@ export function renderServices(parameters) {
     return buildLink("services", values);
   });
   form.querySelector("select")?.addEventListener("change", () => form.requestSubmit());
+  resetUsage();
   return [createToolbar("Services"), form, createLiveBox(() => loadServices(parameters))];
 }
