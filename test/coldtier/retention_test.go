@@ -63,7 +63,7 @@ func TestLogsExpireBeforeOtherSignalsWhileNodesAreKilled(t *testing.T) {
 	recordCounts, commitTokens := sendBackfill(t, connection, start)
 	pin, err := connection.CreateSnapshot(t.Context(), commitTokens...)
 	requireSuccess(t, err)
-	oldLog := client.Batch{StreamKey: client.StreamKey{Signal: client.Logs}, Payload: client.Payload{Body: encodeLog(start.Add(-time.Millisecond))}}
+	oldLog := client.Batch{StreamKey: client.StreamKey{Signal: client.Logs}, Payload: client.Payload{Body: encodeLog(start.Add(-time.Microsecond))}}
 	_, err = connection.SendBatch(t.Context(), oldLog)
 	requireSuccess(t, err)
 	requireSuccess(t, connection.Compact(t.Context()))
