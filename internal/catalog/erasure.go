@@ -99,9 +99,16 @@ func (e *Erasure) IsPending(part *Part) bool {
 		firstID = e.Scan.NextManifest
 	}
 	if e.Scan.FenceEpoch == 0 || !part.IsLive() || part.GetFirstCommitEpoch() > e.Scan.FenceEpoch ||
-		part.ID < firstID && part.Kind != Flushed {
+		part.ID < firstID && part.Kind != Flushed || part.isLostFlush() {
 		return false
 	}
+	return e.selects(part)
+}
+
+// isLostFlush reports whether p is flushed, and can never be merged.
+func (p *Part) isLostFlush() bool { return p.Kind == Flushed && len(p.Locations) == 0 }
+
+func (e *Erasure) selects(part *Part) bool {
 	return e.Phase == ErasingRows && e.Selector.Matches(part) || e.Phase == ErasingDerived && e.HasDerivedRows(part)
 }
 
@@ -246,6 +253,11 @@ func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
 }
 
 func (c *contents) endErasureStep(erasure *Erasure) {
+	for _, part := range c.parts.local.Scan {
+		if part.isLostFlush() && erasure.selects(part) {
+			erasure.LostParts++
+		}
+	}
 	switch erasure.Phase {
 	case ErasingRows:
 		erasure.BarrierEpoch = max(erasure.BarrierEpoch, erasure.LastChangeEpoch)

@@ -192,3 +192,18 @@ func TestUnarchivedPartsKeepTheirObjects(t *testing.T) {
 		t.Errorf("plan=%+v, garbage=%+v and error=%v, expected both parts, and only the file as garbage", plan, garbage, err)
 	}
 }
+
+func TestFlushWithoutACopyIsReportedInsteadOfAwaited(t *testing.T) {
+	f := newFixture(t)
+	flush := f.flushPart()
+	f.beginErasure()
+	f.updateErasure(ErasureCommand{Fence: &ErasureFence{}})
+	for _, location := range flush.Locations {
+		f.mustApply(Command{Seal: &SealCommand{Nodes: []NodeStatus{{ID: location.Node}}}})
+		f.mustApply(Command{DeclareLost: &DeclareLostCommand{Node: location.Node}})
+	}
+	pending := f.state.ListParts(f.getErasure().IsPending)
+	if f.updateErasure(ErasureCommand{EndsStep: true}); len(pending) > 0 || f.getErasure().LostParts != 1 {
+		t.Errorf("pending=%+v and erasure=%+v, expected no pending part and a lost one", pending, f.getErasure())
+	}
+}
