@@ -241,7 +241,7 @@ func (c *contents) updateErasure(command *ErasureCommand) error {
 func (e *Erasure) addProgress(progress *ErasureProgress) {
 	e.Scan.NextPart, e.Scan.NextManifest = max(e.Scan.NextPart, progress.NextPart), max(e.Scan.NextManifest, progress.NextManifest)
 	e.ScannedParts, e.ScannedBytes = e.ScannedParts+progress.ScannedParts, e.ScannedBytes+progress.ScannedBytes
-	e.LostParts += progress.LostParts
+	e.LostParts, e.Wait = e.LostParts+progress.LostParts, ""
 	e.HasIdentityMatches = e.HasIdentityMatches || progress.HasIdentityMatches
 }
 

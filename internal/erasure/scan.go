@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// partsPerSlot sets the parts between two commits of the progress.
-	partsPerSlot  = 8
-	maxRetryDelay = 30 * time.Second
+	progressInterval = time.Second
+	maxRetryDelay    = 30 * time.Second
 )
 
 var errMatchFound = errors.New("a part has a row to mask")
@@ -47,20 +46,26 @@ func (s *scanState) recordResult(entry *catalog.Part, err error) {
 	s.failures[entry.ID] = scanFailure{fmt.Errorf("part=%d: %w", entry.ID, err), delay, time.Now().Add(delay)}
 }
 
-// advanceCursor returns the first ID of parts that is not scanned, and forgets the earlier ones.
-func (s *scanState) advanceCursor(parts []*catalog.Part) (cursor model.PartID) {
-	for _, entry := range parts {
-		if !s.isScanned[entry.ID] {
-			return entry.ID
-		}
-		delete(s.isScanned, entry.ID)
-		cursor = entry.ID + 1
+// advanceCursor removes the scanned prefix of parts, and returns the ID after it, or zero if that is empty.
+func (s *scanState) advanceCursor(parts *[]*catalog.Part) (cursor model.PartID) {
+	for ; len(*parts) > 0 && s.isScanned[(*parts)[0].ID]; *parts = (*parts)[1:] {
+		delete(s.isScanned, (*parts)[0].ID)
+		cursor = (*parts)[0].ID + 1
 	}
 	return cursor
 }
 
-// scanParts scans some of pendingParts, which are sorted by ID. A manifest file comes last, so that the catalog has the
-// entries of only one at a time.
+// scanPass is one call of scanParts.
+type scanPass struct {
+	*step
+	mutex            sync.Mutex
+	parts, manifests []*catalog.Part // The pending ones from the cursors on.
+	progress         catalog.ErasureProgress
+	committedAt      time.Time
+}
+
+// scanParts scans those of pendingParts, which are sorted by ID, that have not just failed. It takes a manifest file only
+// if there is no other part, so that the catalog has the entries of one at a time.
 func (s *step) scanParts(ctx context.Context, pendingParts []*catalog.Part) error {
 	partsByKind, dueByKind := map[catalog.PartKind][]*catalog.Part{}, map[catalog.PartKind][]*catalog.Part{}
 	var wait error
@@ -72,37 +77,48 @@ func (s *step) scanParts(ctx context.Context, pendingParts []*catalog.Part) erro
 			dueByKind[entry.Kind] = append(dueByKind[entry.Kind], entry)
 		}
 	}
-	var progress catalog.ErasureProgress
+	pass := &scanPass{step: s, parts: partsByKind[catalog.Rewritten], manifests: partsByKind[catalog.Manifest]}
 	switch parts, manifests := dueByKind[catalog.Rewritten], dueByKind[catalog.Manifest]; {
 	case len(parts) > 0:
-		s.maskParts(ctx, parts[:min(len(parts), partsPerSlot*s.countSlots())], &progress)
+		if err := pass.maskParts(ctx, parts); err != nil {
+			return err
+		}
 	case len(manifests) > 0:
-		s.scan.recordResult(manifests[0], s.scanManifest(ctx, manifests[0], &progress))
+		s.scan.recordResult(manifests[0], s.scanManifest(ctx, manifests[0], &pass.progress))
 	case wait != nil:
 		return wait
 	case len(partsByKind[catalog.Flushed]) == len(pendingParts):
 		return errors.New("the merge of flushed parts")
 	}
-	progress.NextPart = s.scan.advanceCursor(partsByKind[catalog.Rewritten])
-	progress.NextManifest = s.scan.advanceCursor(partsByKind[catalog.Manifest])
-	return s.commit(ctx, catalog.ErasureCommand{Progress: &progress})
+	return pass.commitProgress(ctx)
 }
 
-func (s *step) maskParts(ctx context.Context, parts []*catalog.Part, progress *catalog.ErasureProgress) {
-	var mutex sync.Mutex
-	// Only the end of ctx is an error, and the parts then stay pending.
-	_ = admission.ForEach(ctx, len(parts), s.countSlots(), func(ctx context.Context, index int) error {
-		entry := s.state.GetPart(parts[index].ID)
-		if entry == nil || !entry.IsLive() { // The part that now has its rows is pending.
+func (p *scanPass) commitProgress(ctx context.Context) error {
+	progress := p.progress
+	progress.NextPart, progress.NextManifest = p.scan.advanceCursor(&p.parts), p.scan.advanceCursor(&p.manifests)
+	p.progress, p.committedAt = catalog.ErasureProgress{}, time.Now()
+	return p.commit(ctx, catalog.ErasureCommand{Progress: &progress})
+}
+
+func (p *scanPass) maskParts(ctx context.Context, parts []*catalog.Part) error {
+	return admission.ForEach(ctx, len(parts), p.countSlots(), func(ctx context.Context, index int) error {
+		var result scanResult
+		var err error
+		// If the part has ended, the one that now has its rows is pending.
+		entry := p.state.GetPart(parts[index].ID)
+		isLive := entry != nil && entry.IsLive()
+		if isLive {
+			result, err = p.dispatchScanTask(ctx, scanTask{Erasure: p.erasure, Part: entry, Rewrites: true})
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.scan.recordResult(parts[index], err); err == nil && isLive {
+			result.addTo(&p.progress)
+		}
+		if time.Since(p.committedAt) < progressInterval {
 			return nil
 		}
-		result, err := s.dispatchScanTask(ctx, scanTask{Erasure: s.erasure, Part: entry, Rewrites: true})
-		mutex.Lock()
-		defer mutex.Unlock()
-		if s.scan.recordResult(entry, err); err == nil {
-			result.addTo(progress)
-		}
-		return nil
+		return p.commitProgress(ctx)
 	})
 }
 

@@ -130,8 +130,9 @@ func (c *testCluster) sendRecords(at time.Time) {
 				StreamKey: client.StreamKey{Signal: signal, Source: service}, ID: fmt.Sprint(at.UnixNano()),
 				Payload: client.Payload{Body: encodeRecords(signal, service, at, values)},
 			}
-			_, err := c.SendBatch(c.t.Context(), batch)
-			requireSuccess(c.t, err)
+			if _, err := c.SendBatch(c.t.Context(), batch); err != nil {
+				c.t.Errorf("send id=%s: %v", batch.ID, err)
+			}
 			c.batches = append(c.batches, batch)
 		}
 	}
@@ -177,7 +178,7 @@ func (c *testCluster) checkRows(batches []client.Batch) {
 	}
 	if containsSecret([]byte(text)) || len(rows) != 2*len(batches) || countRows(keptCard) != len(batches)/2 ||
 		countRows("[REDACTED") != len(batches)/2 {
-		c.t.Errorf("rows=%s\nexpected %d, of which a quarter is masked and a quarter has the other card", text, 2*len(batches))
+		c.t.Errorf("rows=%.5000s\nexpected %d, of which a quarter is masked and a quarter has the other card", text, 2*len(batches))
 	}
 }
 

@@ -1,16 +1,21 @@
 package erasure_test
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
@@ -172,4 +177,79 @@ func TestInvalidRequestsEchoNoValueAndASenderNameIsNotCalledErased(t *testing.T)
 	if output, err := c.runAdmin("", "erasure", "status", erasure.ID, "--wait"); err == nil || !strings.Contains(output, "Not erased: a rule matches the name") {
 		t.Errorf("output=%q and error=%v, expected state=incomplete with its reason", output, err)
 	}
+}
+
+func TestUnreadableObjectDelaysOnlyTheEndOfAnErasure(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	c.sendRecords(time.Now().Add(-100 * 24 * time.Hour))
+	requireSuccess(t, c.Compact(t.Context()))
+	paths, err := listFilesWithSecrets(c.bucket.directory)
+	requireSuccess(t, err)
+	contentByPath := map[string][]byte{}
+	for _, path := range paths {
+		contentByPath[path], err = os.ReadFile(path)
+		requireSuccess(t, err)
+		requireSuccess(t, os.WriteFile(path, bytes.ReplaceAll(contentByPath[path], []byte("EPST"), []byte("XXXX")), 0o600))
+	}
+	c.sendRecords(time.Now())
+	erasure, err := c.StartErasure(t.Context(), request)
+	requireSuccess(t, err)
+	c.waitForErasure(erasure.ID, "a wait for a part, after the others", func(erasure client.Erasure) bool {
+		return strings.HasPrefix(erasure.WaitsFor, "part=") && erasure.MaskedRows == int64(len(signals))
+	})
+	for path, content := range contentByPath {
+		requireSuccess(t, os.WriteFile(path, content, 0o600))
+	}
+	c.waitForState(erasure.ID, client.ErasureComplete)
+	c.checkFiles()
+	c.checkRows(c.batches)
+}
+
+func TestScanMissesNoRowAmongKillsMergesSplitsAndLateBatches(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	getOldTime := func() time.Time { return time.Now().Add(-rand.N(40 * 24 * time.Hour)) }
+	for range 60 {
+		c.sendRecords(getOldTime())
+	}
+	requireSuccess(t, c.Compact(t.Context()))
+	snapshot, err := c.CreateSnapshot(t.Context()) // It keeps the erasure from ending while batches are sent.
+	requireSuccess(t, err)
+	pinnedRows, err := c.readRows(snapshot.ID)
+	requireSuccess(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	tasks.Go(func() {
+		for len(c.batches) < 3000 && admission.Sleep(ctx, 100*time.Millisecond) == nil {
+			c.sendRecords(getOldTime())
+		}
+	})
+	tasks.Go(func() {
+		for admission.Sleep(ctx, 100*time.Millisecond) == nil {
+			_ = c.Compact(ctx) // A kill can end it.
+			if rows, err := c.readRows(snapshot.ID); err != nil || rows != pinnedRows {
+				t.Errorf("the snapshot has error=%v, or other rows", err)
+			}
+		}
+	})
+	_, err = c.AddShards(t.Context(), 12)
+	requireSuccess(t, err)
+	erasure, err := c.StartErasure(t.Context(), request)
+	requireSuccess(t, err)
+	for range 4 {
+		time.Sleep(rand.N(2 * time.Second))
+		node := c.Nodes[rand.IntN(len(c.Nodes))]
+		node.Kill()
+		requireSuccess(t, node.Start())
+	}
+	c.waitForState(erasure.ID, client.ErasureAwaitingSnapshots)
+	stop()
+	tasks.Wait()
+	requireSuccess(t, c.ReleaseSnapshot(t.Context(), snapshot.ID))
+	c.waitForState(erasure.ID, client.ErasureComplete)
+	c.checkFiles()
+	c.checkRows(c.batches)
 }

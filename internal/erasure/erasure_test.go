@@ -1,0 +1,75 @@
+package erasure
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
+	"github.com/epochstore/epochstore/internal/waittest"
+)
+
+func TestDrainWaitsOnlyForEarlierBatches(t *testing.T) {
+	var tracker batchTracker
+	first := new(sync.RWMutex)
+	tracker.current.Store(first)
+	endEarlier, isDrained := tracker.begin(), make(chan struct{})
+	go func() {
+		tracker.drain()
+		close(isDrained)
+	}()
+	waittest.WaitUntil(t, time.Minute, "drain has begun", func() bool { return tracker.current.Load() != first })
+	defer tracker.begin()()
+	select {
+	case <-isDrained:
+		t.Fatal("drain has returned during an earlier batch")
+	case <-time.After(20 * time.Millisecond):
+	}
+	endEarlier()
+	<-isDrained
+}
+
+func TestCursorStopsAtAPartThatHasFailed(t *testing.T) {
+	state, parts := newScanState(), []*catalog.Part{{ID: 3}, {ID: 5}, {ID: 9}}
+	for index, err := range []error{nil, errors.New("corrupt"), nil} {
+		state.recordResult(parts[index], err)
+	}
+	remaining := slices.Clone(parts)
+	if cursor := state.advanceCursor(&remaining); cursor != 4 {
+		t.Errorf("cursor=%d, expected 4", cursor)
+	}
+	state.recordResult(parts[1], nil)
+	if cursor := state.advanceCursor(&remaining); cursor != 10 {
+		t.Errorf("cursor=%d after the retry, expected 10", cursor)
+	}
+}
+
+func TestRulesNeedTheKeyWhichSurvivesARestart(t *testing.T) {
+	const value = "jane.doe@example.com"
+	directory, record := t.TempDir(), keyRecord{ID: 1, Tenant: "payments", Key: redact.NewKey()}
+	erasure := &catalog.Erasure{SealedRules: sealRules([]redact.Rule{{Value: value}}, record.Key)}
+	if _, err := openMasker(erasure, redact.NewKey()); !model.HasCode(err, model.CodeCorrupt) || bytes.Contains(erasure.SealedRules, []byte(value)) {
+		t.Errorf("sealed_rules=%q and error=%v with another key, expected no value and code=%s", erasure.SealedRules, err, model.CodeCorrupt)
+	}
+	store, _ := openKeyStore(directory)
+	tornPath := filepath.Join(directory, keyRecord{ID: 2}.formatFileName())
+	if err := errors.Join(store.add(record), os.WriteFile(tornPath, []byte{0xa3}, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	store, openError := openKeyStore(directory)
+	loaded, getError := store.get(record.ID)
+	masker, err := openMasker(erasure, loaded.Key)
+	if err := errors.Join(openError, getError, err); err != nil || masker.MaskString(value) == value || !store.startupTenants[record.Tenant] {
+		t.Errorf("error=%v and startup_tenants=%v, expected a masker of the value for its tenant", err, store.startupTenants)
+	}
+	if _, err := os.Stat(tornPath); err == nil {
+		t.Error("the torn file has not been deleted")
+	}
+}
