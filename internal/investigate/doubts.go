@@ -13,11 +13,8 @@ import (
 func (a *coverageStage) addDoubts() {
 	const maxNoteCount = 5
 	var notes []string
-	var weakSymptoms []*detect.Symptom
-	hasClearSymptom := false
 	for _, symptom := range a.scope.ListSymptoms() {
 		isClear := a.scope.IsClear(symptom)
-		hasClearSymptom = hasClearSymptom || isClear && !symptom.IsWarning
 		switch {
 		case !symptom.IsOngoing:
 		case symptom.Kind == detect.MissingLogs:
@@ -28,16 +25,13 @@ func (a *coverageStage) addDoubts() {
 		case isClear:
 		case symptom.CanBeChronic && !symptom.IsProvisional:
 			notes = append(notes, describeRecurrence(symptom))
-		case symptom.CanBeChronic || symptom.IsWarning || symptom.IsOutbound || symptom.IsPartialLoss():
+		case symptom.CanBeChronic || symptom.IsWarning || symptom.IsOutbound:
 		case hasFewFailures(symptom) || symptom.IsSignificant() && !symptom.IsProvisional:
-			weakSymptoms = append(weakSymptoms, symptom)
+			a.weakSymptoms = append(a.weakSymptoms, symptom)
 		}
 	}
 	notes = slices.Compact(slices.Sorted(slices.Values(notes)))
 	a.notes = append(a.notes, notes[:min(len(notes), maxNoteCount)]...)
-	if !hasClearSymptom {
-		a.weakSymptoms = append(a.weakSymptoms, weakSymptoms...)
-	}
 }
 
 // addWeakSymptomNote states the clearest of g.weakSymptoms, for a result without a cause.
@@ -62,6 +56,8 @@ func describeWeakSymptom(symptom *detect.Symptom) string {
 		change = fmt.Sprintf("The typical duration of the calls to %s has changed from %.3g ms to %.0f ms", symptom.Peer, symptom.Baseline, symptom.Current)
 	case symptom.Peer != "":
 		change = fmt.Sprintf("The failures of the calls to %s have changed from %.1f%% to %.1f%%", symptom.Peer, 100*symptom.Baseline, 100*symptom.Current)
+	case symptom.Kind == detect.Throughput && symptom.Baseline > 0:
+		change = fmt.Sprintf("%s have fallen by %.0f%%", describeSubject(symptom), 100*(1-symptom.Current/symptom.Baseline))
 	case hasFewFailures(symptom):
 		change += fmt.Sprintf(" from %.1f%% to %.1f%% of its requests", 100*symptom.Baseline, 100*symptom.Current)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -124,5 +125,53 @@ func TestFaultsOfAServiceAndItsCalleeForOneValue(t *testing.T) {
 				checkOnlyCause(t, result, "also confined to card.network=diners in payments")
 			}
 		})
+	}
+}
+
+func TestAModerateSlowdownAmongThousandsOfServicesIsOnlyACandidate(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		serviceCount    int
+		ownMillis       float64
+		hasOtherFault   bool
+		expectedVerdict string
+		expectedCount   int
+	}{
+		"a small scope":      {10, 70, false, report.VerdictCauseFound, 1},
+		"a large scope":      {2000, 70, false, report.VerdictInconclusive, 0},
+		"a severe slowdown":  {2000, 700, false, report.VerdictCauseFound, 1},
+		"beside a clear one": {2000, 70, true, report.VerdictCauseFound, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			data.addHealthyServices(testCase.serviceCount, -60)
+			for seconds := range data.generateTimes(-600, 0, 2) {
+				hop := data.drawHop("payments", 2, 0)
+				hop.ownMillis = selectValue(seconds > -180, testCase.ownMillis, 20)
+				data.addRequest(seconds, hop)
+				data.addRequest(seconds, data.drawHop("search", 2, selectValue(seconds > -180 && testCase.hasOtherFault, 0.5, 0)))
+			}
+			result := data.analyze(t, Request{})
+			if result.Verdict != testCase.expectedVerdict || len(result.Causes) != testCase.expectedCount ||
+				!strings.Contains(result.Summary+formatCauses(result), "payments") {
+				t.Errorf("summary=%q causes=%q, expected verdict=%s with cause_count=%d, and the service payments",
+					result.Summary, formatCauses(result), testCase.expectedVerdict, testCase.expectedCount)
+			}
+		})
+	}
+}
+
+func TestAWeakLossOfRequestsIsStated(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	data.addHealthyServices(20, -1800)
+	for seconds := range data.generateTimes(-1800, 0, 3) {
+		if seconds < -60 || data.Float64() < 0.45 {
+			data.addRequest(seconds, data.drawHop("payments", 2, 0))
+		}
+	}
+	result := data.analyze(t, Request{})
+	if len(result.Causes) > 0 || !strings.Contains(fmt.Sprint(result.Gaps), "rates of payments have fallen by") {
+		t.Errorf("summary=%q gaps=%q, expected no cause and a gap about the loss", result.Summary, result.Gaps)
 	}
 }

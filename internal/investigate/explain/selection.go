@@ -30,7 +30,7 @@ func SelectCauses(
 	scope *localize.Scope, incidents []*Incident, sinceNanos int64,
 ) (causes, doubtful []*attribution.Diagnosis) {
 	var selected []*Incident
-	isAbsorbed := map[*Incident]bool{}
+	isAbsorbed, canBeDrift := map[*Incident]bool{}, canAllBeDrift(scope, incidents)
 	for index, incident := range incidents {
 		if isAbsorbed[incident] {
 			continue
@@ -44,6 +44,9 @@ func SelectCauses(
 			incident.HarmlessFeatures, scores = append(incident.HarmlessFeatures, features), append(scores, features.computeScore())
 		}
 		incident.FaultProbability = computeProbabilities(append(scores, incident.FaultFeatures.computeScore())...)[len(scores)]
+		if canBeDrift {
+			incident.FaultProbability = min(incident.FaultProbability, incident.weighDrift(scope))
+		}
 		cause := new(incident.Mechanisms[0].Diagnosis)
 		if cause.Probability = incident.FaultProbability; cause.Probability < 0.5 {
 			if !incident.IsProvisional() && cause.Probability >= minDoubtfulProbability {

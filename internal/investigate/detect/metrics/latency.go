@@ -76,6 +76,9 @@ func (d *detector) detectLatency() {
 			continue
 		}
 		means, measure := d.buildMeans(f)
+		if isDiluted && means.ComputeRatio(&shift) <= 1 {
+			continue // A slow instance would raise the mean of all.
+		}
 		symptom := d.addSymptom(f, detect.Latency, shift, measure, means)
 		symptom.IsOfBusiestInstance, symptom.IsProvisional = isDiluted, symptom.IsProvisional || isDiluted
 		symptom.Severity = computeRequestSeverity(logarithms, &shift, d.measureSlowdown(f, &shift))

@@ -1,0 +1,47 @@
+package explain
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
+)
+
+// Latencies, rates and unlimited resources drift in healthy services, and a short history understates how far. The
+// evidence of such a drift has a tail that falls by a factor of e in tailScale nats instead of one. That matters only in
+// a scope beyond calibratedScopeSize, whose clearest drift is far in that tail. See journal/missed-faults.md.
+const tailScale, calibratedScopeSize = 2, 64
+
+// computeDriftThreshold returns the evidence at which a fault is as likely as the clearest drift in scope.
+func computeDriftThreshold(scope *localize.Scope) float64 {
+	return detect.ComputeMinEvidence(calibratedScopeSize) + float64(tailScale*portable.Log(float64(len(scope.Services))/calibratedScopeSize))
+}
+
+// canAllBeDrift reports whether scope is large, and none of incidents has more evidence than its clearest drift.
+func canAllBeDrift(scope *localize.Scope, incidents []*Incident) bool {
+	return len(scope.Services) > calibratedScopeSize && !slices.ContainsFunc(incidents, func(i *Incident) bool {
+		return !i.IsProvisional() && i.findMaxEvidence() >= computeDriftThreshold(scope)
+	})
+}
+
+// weighDrift returns the probability that i is not the clearest drift in scope.
+func (i *Incident) weighDrift(scope *localize.Scope) float64 {
+	best, first := i.Mechanisms[0], i.Links[0]
+	canDrift := slices.Contains([]detect.Kind{detect.Latency, detect.Throughput, detect.ErrorLogs}, first.Kind) ||
+		first.Kind == detect.Saturation && first.Limit == 0
+	// The logs and metrics of a few instances differ by chance too, so only the attributes of spans count.
+	isCorroborated := best.Separator != nil && len(i.CallPaths) > 0 || best.Rollout != nil ||
+		slices.ContainsFunc(i.Links, func(link localize.Link) bool { return link.Kind != first.Kind && !link.IsProvisional })
+	if !canDrift || isCorroborated {
+		return 1
+	}
+	return computeProbabilities((i.findMaxEvidence()-computeDriftThreshold(scope))/tailScale, 0)[0]
+}
+
+func (i *Incident) findMaxEvidence() (evidence float64) {
+	for _, link := range i.Links {
+		evidence = max(evidence, link.Evidence)
+	}
+	return evidence
+}
