@@ -41,3 +41,30 @@ Now the scan itself also compares each series with the best part of the superset
 
 A cell dilutes a healthy time, so no cell may be longer than the baseline. A baseline under 5 minutes gets a superset of 25 cells of a minute, and one under a minute no index.
 Cells of a minute for every hour would have made one timeline, but five times the reads of cold rollups.
+
+## One attribute value in a service and its callee
+
+Faults of both for one value were always one cause. With different onsets, and traces that show each as its own origin, they are now two.
+With the same onset, bad input explains both, so they stay one cause that names both services.
+
+## A database behind a service without spans
+
+`cluster_untraced_database` was right in 4 of 10 cases, and wrong with a probability of 0.97 to 0.99. The log said "call to catalog-db failed", but a name counted only if it was a service or
+a domain, and in a third of the problems. A second pass now accepts IP addresses and names with a hyphen, at any share. Such a name wins only if its own log has a lasting problem.
+That gave 10 of 10, and the opposite family stayed at 10 of 10.
+
+## False causes in large healthy fleets
+
+Seeds 1 to 40 of `large` had a cause in 10 of 80 cases. Most were within 4 nats of the threshold. The number of services above an evidence halves every 1.5 to 2 nats, where
+a calibrated e-value halves in 0.7: the simulated latency drifts by up to three times the prior, which 10 minutes of history do not show.
+
+| Option | Result |
+|---|---|
+| Fit that tail in each request, from the weaker symptoms | Not built. Half of the false causes had at most four weaker symptoms to fit. |
+| Raise the threshold of all symptoms by 7 | By the evidence of the true faults, it loses 10 to 16% of them, and the weak incidents beside a clear one. |
+| A tail of 2 nats beyond 64 services, only for levels that drift, and only if no incident stands out | Chosen. The candidate is then named in an `inconclusive` result. |
+
+On the fresh seeds 41 to 80, the first version took 11 of 80 to 8. The price was 2 of 30 true faults among 1,200 services, which became `inconclusive`. Three of those 8 had escaped as faults of
+single hosts in metrics or logs, so only the attributes of spans now count as corroboration. Spans that are five times as slow are no drift either: a baseline of 2 minutes
+bounds their evidence below the threshold. [Accuracy](../docs/accuracy.md) has the result on further seeds. **The target of 2% is missed.**
+The rest are unstated changes of sampling, and nearly idle services whose baseline has only health checks.

@@ -134,3 +134,29 @@ func TestAnalyzeBlamesAServiceWithoutSpansThatPassesTheTraceContext(t *testing.T
 	}
 	checkCauses(t, data.analyze(t, Request{Service: "payments"}), "adapter dependency map[]")
 }
+
+func TestAnalyzeFollowsAFewFailedCallsAmongPoolTimeouts(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		address, expected string
+		isBlocked         bool
+	}{
+		"an unqualified name": {"ledger-db", "ledger-db", true},
+		"an IP address":       {"10.4.0.7", "10.4.0.7", true},
+		"a healthy database":  {"ledger-db", "adapter", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data, adapter := newTelemetry(), testInstance{service: "adapter"}
+			database := testInstance{service: "postgres", resource: blocktest.Row{"host": "ledger-db", "resource.k8s.pod.ip": "10.4.0.7"}}
+			for seconds := range data.generateTimes(-900, -1, 1) {
+				data.addDependencyCall(seconds, 0, selectValue(seconds > -240, 1, 0.05), blocktest.Row{"attr.peer.service": "adapter"})
+				isBlocked := seconds > -240 && testCase.isBlocked
+				data.addLog(database, seconds, selectValue(isBlocked, "still waiting for lock", "connected"), isBlocked)
+				if data.addLog(adapter, seconds, "request received", false); seconds > -240 {
+					data.addLog(adapter, seconds, selectValue(data.IntN(8) == 0, "call to "+testCase.address+" failed", "pool timeout"), true)
+				}
+			}
+			checkCauses(t, data.analyze(t, Request{Service: "payments"}), testCase.expected+" dependency map[]")
+		})
+	}
+}

@@ -60,7 +60,7 @@ func (a *screenStage) listHiddenCallees(
 	if err == nil && includesUncalled && signs.OtherNames == nil && len(signs.Senders) <= 2*smallScopeSize {
 		callees, err = a.listUncalledServices(ctx, signs.Senders, symptom)
 	}
-	if mention != nil && signs.isService(mention.Callee) {
+	if mention != nil && !mention.IsTentative && signs.isService(mention.Callee) {
 		a.scope.Graph.AddCall(service, mention.Callee)
 		callees = append(callees, mention.Callee)
 	}

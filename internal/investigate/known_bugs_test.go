@@ -73,3 +73,42 @@ func TestKnownBugStallsAsOldAsTheDataAreMissed(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "investigation_periodic_load", compareCauses(data.analyze(t, Request{}), paymentsCause))
 }
+
+// newDeclines returns authorizations of which 20% are declined. In the last 400 s, so are all of one of issuerCount issuers.
+func newDeclines(issuerCount int) *testTelemetry {
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1200, 0, 10) {
+		issuer, hop := data.IntN(issuerCount), data.drawHop("authorizer", 2, 0)
+		hop.attributes = blocktest.Row{
+			"attr.issuer":      fmt.Sprint("bank-", issuer),
+			"attr.auth.result": selectValue(data.IntN(5) == 0 || seconds > -400 && issuer == 1, "declined", "approved"),
+		}
+		data.addRequest(seconds, hop)
+	}
+	return data
+}
+
+func TestKnownBugDeclinesAreMissed(t *testing.T) {
+	t.Parallel()
+	const expected = "authorizer attribute map[issuer:bank-1]"
+	data := newDeclines(4)
+	checkCauses(t, data.analyze(t, Request{}), expected)
+	data.addHealthyServices(indexedServiceCount, -120)
+	knownbugtest.ExpectFailure(t, "investigation_span_declines_in_large_tenant", compareCauses(data.analyze(t, Request{}), expected))
+	knownbugtest.ExpectFailure(t, "investigation_declines_of_small_segment", compareCauses(newDeclines(25).analyze(t, Request{}), expected))
+}
+
+func TestKnownBugACoincidentChangeIsATrigger(t *testing.T) {
+	t.Parallel()
+	fleet := testFleet{instrumentation: peerNames, window: testWindow, applyFault: failWhen(isService("cart"))}
+	fleet.generateRowsWithLogs([]testLog{{"cart", hostsPerService, -2, "reloaded revision 3fa9c1d"}})
+	result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("storefront"))
+	if err != nil || len(result.Causes) != 1 {
+		t.Fatalf("result=%+v err=%v, expected one cause", result, err)
+	}
+	if cause := result.Causes[0]; len(cause.Triggers) > 0 {
+		checkOnlyCause(t, result, "the time links it")
+		err = fmt.Errorf("summary=%q, expected no trigger", cause.Summary)
+	}
+	knownbugtest.ExpectFailure(t, "investigation_coincident_change", err)
+}

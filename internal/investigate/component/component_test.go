@@ -43,7 +43,7 @@ func TestListMentions(t *testing.T) {
 		"timeout provider=northbank order.id=7":                {"northbank"},
 		"java.net.SocketTimeoutException at client.py line 12": nil,
 	} {
-		if actual := listMentions(text, func(name string) bool { return name == "rates" }); !slices.Equal(actual, expected) {
+		if actual := listMentions(text, func(name string) bool { return name == "rates" }, false); !slices.Equal(actual, expected) {
 			t.Errorf("listMentions(%q) = %q, expected %q", text, actual, expected)
 		}
 	}

@@ -3,10 +3,12 @@ package component
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/epochstore/epochstore/internal/investigate/changes"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -24,6 +26,8 @@ type Mention struct {
 	Example changes.Record
 	// Share is that of the additional problems which name Callee.
 	Share float64
+	// IsTentative means that Callee only has the form of a host, or that few problems name it. Its own telemetry decides.
+	IsTentative bool
 }
 
 var (
@@ -32,13 +36,19 @@ var (
 	numberPattern = regexp.MustCompile(`\d+(\.\d+)?`)
 )
 
-// listMentions returns the services and the hosts that text names.
-func listMentions(text string, isService func(string) bool) (names []string) {
+// canBeHost reports whether name is an IP address, or has the hyphen that most unqualified hosts have, and few words.
+func canBeHost(name string) bool {
+	_, err := netip.ParseAddr(name)
+	return err == nil || strings.Contains(name, "-") && !unicode.IsDigit(rune(name[0]))
+}
+
+// listMentions returns the services and the hosts that text names. With isTentative, those include canBeHost.
+func listMentions(text string, isService func(string) bool, isTentative bool) (names []string) {
 	for _, match := range namePattern.FindAllStringSubmatch(text, -1) {
 		key, hasScheme, name, isKey := match[1], match[2] != "", match[3], match[4] != ""
 		if service := semconv.MatchService(name, semconv.PeerAddress, isService); service != "" && !isKey {
 			names = append(names, service)
-		} else if !isKey && (hasScheme || semconv.IsDomainName(name) ||
+		} else if !isKey && (hasScheme || semconv.IsDomainName(name) || isTentative && canBeHost(name) ||
 			key != "" && semconv.IsPeerKey(key) && numberPattern.FindString(name) == "") {
 			names = append(names, name)
 		}
@@ -60,6 +70,13 @@ func visitNumbers(r *SampledRecord, mentions []string, visit func(key string, va
 // warning, an error, a new message, or a record with a number, such as a duration or a status, that is twice as high as
 // in any like record of the baseline. isService tells the names of services, and canBeCallee excludes the callers.
 func FindBlamedCallee(baseline, current []SampledRecord, isService, canBeCallee func(string) bool) *Mention {
+	if mention := findMention(baseline, current, isService, canBeCallee, false); mention != nil {
+		return mention
+	}
+	return findMention(baseline, current, isService, canBeCallee, true)
+}
+
+func findMention(baseline, current []SampledRecord, isService, canBeCallee func(string) bool, isTentative bool) *Mention {
 	const minCount, minLikeCount, minRatio, minShare = 5, 10, 3, 1.0 / 3
 	maxima, likeCounts, isUsual := map[string]float64{}, map[string]int{}, map[string]bool{}
 	// The rates and counts of the name "" are those of all problems.
@@ -67,7 +84,7 @@ func FindBlamedCallee(baseline, current []SampledRecord, isService, canBeCallee 
 	for window, records := range [...][]SampledRecord{baseline, current} {
 		for index := range records {
 			r := &records[index]
-			mentions := slices.DeleteFunc(listMentions(r.Text, isService), func(name string) bool { return !canBeCallee(name) })
+			mentions := slices.DeleteFunc(listMentions(r.Text, isService, isTentative), func(name string) bool { return !canBeCallee(name) })
 			isBad := r.IsProblem() || window == 1 && !isUsual[r.Template] && len(baseline) > 0 && r.Severity != "debug"
 			isUsual[r.Template] = isUsual[r.Template] || window == 0
 			visitNumbers(r, mentions, func(key string, value float64) {
@@ -95,8 +112,9 @@ func FindBlamedCallee(baseline, current []SampledRecord, isService, canBeCallee 
 			best = name
 		}
 	}
-	if best == "" || counts[best] < minCount || rates[1][best] < minRatio*rates[0][best] || getExcess(best) < minShare*getExcess("") {
+	// Timeouts of a pool or a queue can outnumber the failed calls that have filled it.
+	if best == "" || counts[best] < minCount || rates[1][best] < minRatio*rates[0][best] || !isTentative && getExcess(best) < minShare*getExcess("") {
 		return nil
 	}
-	return &Mention{best, examples[best], getExcess(best) / max(getExcess(""), getExcess(best))}
+	return &Mention{best, examples[best], getExcess(best) / max(getExcess(""), getExcess(best)), isTentative}
 }

@@ -115,15 +115,16 @@ func (i *Incident) AdoptChanges(scope *localize.Scope) {
 }
 
 // ProposeBlamedCallee lets the dependency that the log of the blamed service names compete with the mechanisms of i, and
-// reports whether it wins. A service with metrics has lost as a location, and needs a lasting message among its signs.
+// reports whether it wins. A tentative mention, and a service with metrics, which has lost as a location, need a lasting
+// message among their signs.
 func (i *Incident) ProposeBlamedCallee(scope *localize.Scope, mention *component.Mention, signs *component.Signs) bool {
-	if scope.SumRates(model.Metrics, mention.Callee) > 0 && !signs.HasLastingMessage() {
+	if (mention.IsTentative || scope.SumRates(model.Metrics, mention.Callee) > 0) && !signs.HasLastingMessage() {
 		return false
 	}
 	callee := &Mechanism{Features: maps.Clone(i.Mechanisms[0].Features), Diagnosis: attribution.Diagnosis{
 		Candidate: i.Candidate, Service: mention.Callee, Kind: attribution.KindDependency, Mention: mention, Signs: signs,
 	}}
-	callee.Features[parameters.Control] += float64(mention.Share * 0.75)
+	callee.Features[parameters.Control] += float64(max(mention.Share, convertBool(mention.IsTentative)/2) * 0.75)
 	// A wrong address or credential also fails the calls.
 	if trigger := i.Mechanisms[0].GetTrigger(); trigger != nil && trigger.Kind.IsDeliberate() && trigger.Service == mention.Example.Service {
 		callee.Features[parameters.Control] -= trigger.Probability / 2

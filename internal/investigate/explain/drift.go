@@ -28,8 +28,9 @@ func canAllBeDrift(scope *localize.Scope, incidents []*Incident) bool {
 // weighDrift returns the probability that i is not the clearest drift in scope.
 func (i *Incident) weighDrift(scope *localize.Scope) float64 {
 	best, first := i.Mechanisms[0], i.Links[0]
-	canDrift := slices.Contains([]detect.Kind{detect.Latency, detect.Throughput, detect.ErrorLogs}, first.Kind) ||
-		first.Kind == detect.Saturation && first.Limit == 0
+	const maxSpanRatio = 5 // The mean in a metric has no such limit, because one request can raise it.
+	canDrift := first.Kind == detect.Latency && (!first.IsTraceable() || first.Current < maxSpanRatio*first.Baseline) ||
+		first.Kind == detect.Throughput || first.Kind == detect.ErrorLogs || first.Kind == detect.Saturation && first.Limit == 0
 	// The logs and metrics of a few instances differ by chance too, so only the attributes of spans count.
 	isCorroborated := best.Separator != nil && len(i.CallPaths) > 0 || best.Rollout != nil ||
 		slices.ContainsFunc(i.Links, func(link localize.Link) bool { return link.Kind != first.Kind && !link.IsProvisional })

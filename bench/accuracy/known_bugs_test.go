@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/epochstore/epochstore/bench/accuracy/score"
+	"github.com/epochstore/epochstore/bench/accuracy/suite"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+)
+
+// gradeCase returns an error unless one generated case has the expectedCount, 0 or 1, of measure.
+func gradeCase(t *testing.T, suiteName, family string, seed uint64, measure score.Measure, expectedCount int) error {
+	t.Helper()
+	cases, err := suite.List(suite.Options{Suites: []string{suiteName}, Family: "^" + family + "$", FirstSeed: seed, SeedCount: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	results, err := runCases(t.Context(), cases, "", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rate := score.ComputeRate(results, measure)
+	if rate.Total != 1 {
+		t.Fatalf("family=%s has case_count=%d with measure=%q, expected 1", family, rate.Total, measure)
+	} else if rate.Count != expectedCount {
+		return fmt.Errorf("case=%s has measure=%q count=%d, expected %d", results[0].ID, measure, rate.Count, expectedCount)
+	}
+	return nil
+}
+
+func TestKnownBugsOfGeneratedCases(t *testing.T) {
+	t.Parallel()
+	knownbugtest.ExpectFailure(t, "investigation_costlier_customer", gradeCase(t, "triggers", "costlier_requests", 6, score.Mechanism, 1))
+	knownbugtest.ExpectFailure(t, "investigation_dead_node_with_few_calls", gradeCase(t, "cluster", "cluster_outage", 22, score.Top1, 1))
+	knownbugtest.ExpectFailure(t, "investigation_partial_loss_in_metrics", gradeCase(t, "families", "sudden_loss", 102, score.Top1, 1))
+	knownbugtest.ExpectFailure(t, "investigation_release_drops_calls", gradeCase(t, "families", "release_drops_calls", 103, score.Top1, 1))
+	knownbugtest.ExpectFailure(t, "investigation_drift_in_large_fleet", gradeCase(t, "large", "services_400", 75, score.FalseCause, 0))
+}
