@@ -128,7 +128,7 @@ func (l *Log) enqueueLocked(record client.AuditRecord) {
 	sendWakeup(l.senderWakeup)
 }
 
-// Sync waits until the appended records are durable on this node, or for syncTimeout.
+// Sync waits until the appended records are durable on this node and the stored ones have left its disk, or for syncTimeout.
 func (l *Log) Sync() {
 	const maxWaiterCount = 10_000 // Reached only while the disk hangs.
 	synced := make(chan struct{})

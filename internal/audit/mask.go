@@ -38,7 +38,7 @@ func maskRecord(record *client.AuditRecord, secret string, tenantMasker *redact.
 		if len(secret) >= minSecretBytes {
 			text = strings.ReplaceAll(text, secret, redact.Mask)
 		}
-		text = masker.MaskString(getBuiltInMasker().MaskString(text[:min(len(text), maxBytes)]))
+		text = masker.MaskProse(getBuiltInMasker().MaskString(text[:min(len(text), maxBytes)]))
 		if isTruncated || len(text) > maxBytes {
 			text = text[:max(0, min(len(text), maxBytes)-truncationMarginBytes)] + "…"
 		}

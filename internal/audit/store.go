@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/redact"
 )
 
 // Tenant holds the records of the whole cluster. No API key or token can name it.
@@ -42,6 +43,8 @@ type Store struct {
 	Queries         *query.Engine
 	// Ingest is ingest.Service.Write.
 	Ingest func(ctx context.Context, request ingest.Request) (ingest.Result, error)
+	// AcquireMaskers is erasure.Service.AcquireMaskers.
+	AcquireMaskers func(ctx context.Context, tenant string) (_ []*redact.Masker, release func(), _ error)
 }
 
 // listAttributes returns the address of each field of record that is stored as an attribute, by key.
@@ -69,7 +72,7 @@ func encodeRecord(record *client.AuditRecord) *logspb.LogRecord {
 	}
 	texts, numbers := listAttributes(record)
 	for key, text := range texts {
-		if *text != "" {
+		if *text != "" || key == "tenant" { // An erasure selects rows by that column.
 			result.Attributes = append(result.Attributes, &commonpb.KeyValue{Key: key, Value: newTextValue(*text)})
 		}
 	}
@@ -81,11 +84,24 @@ func encodeRecord(record *client.AuditRecord) *logspb.LogRecord {
 	return result
 }
 
-// Write stores records as one batch. After an error they can have been stored.
+// Write stores records as one batch, without the values of running erasures. After an error they can have been stored.
 func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
-	logRecords := make([]*logspb.LogRecord, len(records))
-	for index := range records {
-		logRecords[index] = encodeRecord(&records[index])
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	logRecords, maskersByTenant := make([]*logspb.LogRecord, len(records)), map[string][]*redact.Masker{}
+	for index, record := range records {
+		if _, isAcquired := maskersByTenant[record.Tenant]; !isAcquired {
+			maskers, release, err := s.AcquireMaskers(ctx, record.Tenant)
+			if err != nil {
+				return err
+			}
+			defer release() //nolint:gocritic // An erasure must wait for the batch.
+			maskersByTenant[record.Tenant] = maskers
+		}
+		for _, masker := range maskersByTenant[record.Tenant] {
+			record.URL, record.Body, record.Error = masker.MaskProse(record.URL), masker.MaskProse(record.Body), masker.MaskProse(record.Error)
+		}
+		logRecords[index] = encodeRecord(&record)
 	}
 	body, err := proto.Marshal(&logspb.LogsData{
 		ResourceLogs: []*logspb.ResourceLogs{{ScopeLogs: []*logspb.ScopeLogs{{LogRecords: logRecords}}}},
@@ -93,8 +109,6 @@ func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
 	// The shard rejects only records that are older than their retention.
 	_, err = s.Ingest(ctx, ingest.Request{
 		Tenant: Tenant, Signal: model.Logs, Body: body, BatchID: rand.Text(),

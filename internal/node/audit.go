@@ -20,6 +20,7 @@ const (
 func (n *node) createAudit() {
 	n.auditStore = &audit.Store{
 		Catalog: n.control.State(), ResolveSnapshot: n.control.ResolveSnapshot, Queries: n.queries, Ingest: n.ingest.Write,
+		AcquireMaskers: n.erasures.AcquireMaskers,
 	}
 	if n.options.Config.Security.HasAudit() {
 		n.auditLog = audit.NewLog(audit.Options{
