@@ -15,11 +15,12 @@ import (
 	"github.com/epochstore/epochstore/internal/health"
 )
 
-// credentials are the keys and certificates of the section security. Each is nil unless it is configured.
+// credentials are the keys and certificates of a node. Each is nil unless it is configured.
 type credentials struct {
 	keyring                              *auth.Keyring
 	users                                *auth.Users
 	serverCertificates, nodeCertificates *certificates.Source
+	bucketAuthorities                    *certificates.Source // Of object_store.ca_file.
 }
 
 func (n *node) openCredentials() error {
@@ -58,7 +59,7 @@ func (c *credentials) describeFailures(failures *health.NodeFailures) {
 		}
 		return ""
 	}
-	fileErrors := []error{c.serverCertificates.GetFailure(), c.nodeCertificates.GetFailure()}
+	fileErrors := []error{c.serverCertificates.GetFailure(), c.nodeCertificates.GetFailure(), c.bucketAuthorities.GetFailure()}
 	if err := c.serverCertificates.CheckExpiry(time.Now()); err != nil {
 		fileErrors = append(fileErrors, fmt.Errorf("security.tls: %w", err))
 	}

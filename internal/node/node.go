@@ -67,6 +67,9 @@ func serve(ctx context.Context, options Options, directory *dataDirectory) error
 	if err := n.createServices(); err != nil {
 		return err
 	}
+	if objects := n.objectMonitor.Client; objects != nil {
+		n.credentials.bucketAuthorities = objects.Authorities
+	}
 	if err := n.checkObjectStore(ctx); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ func (n *node) checkObjectStore(ctx context.Context) error {
 		return nil
 	}
 	if err := n.objectMonitor.Client.CheckAccess(ctx); err != nil {
-		return fmt.Errorf("check object_store.url, its region and its credentials: %w", err)
+		return fmt.Errorf("the section object_store does not work: %w", err)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"github.com/epochstore/epochstore/internal/auth/certificates"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -82,10 +83,13 @@ func (o *Options) parseLocation(rawURL string) (location, error) {
 	return result, nil
 }
 
-func (o *Options) newEndpoint(rawURL string) (*endpoint, error) {
+func (o *Options) newEndpoint(rawURL string, authorities *certificates.Source) (*endpoint, error) {
 	parsedURL, err := o.parseLocation(rawURL)
 	if err != nil {
 		return nil, err
+	}
+	if authorities != nil && !parsedURL.isSecure {
+		return nil, model.Errorf(model.CodeInvalidArgument, "object_store.ca_file is set, but url=%q is not https", redactURL(rawURL))
 	}
 	transport, err := minio.DefaultTransport(parsedURL.isSecure)
 	if err != nil {
@@ -93,8 +97,8 @@ func (o *Options) newEndpoint(rawURL string) (*endpoint, error) {
 	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	options := minio.Options{
-		Creds: o.getCredentials(), Secure: parsedURL.isSecure, Transport: notFoundFilter{transport},
-		Region: parsedURL.region,
+		Creds: o.getCredentials(), Secure: parsedURL.isSecure, Region: parsedURL.region,
+		Transport: encryptionFilter{notFoundFilter{authorities.WrapTransport(transport)}},
 		// One attempt: this package retries, because it must also retry 404 and truncated bodies.
 		MaxRetries: 1,
 	}

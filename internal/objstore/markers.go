@@ -84,10 +84,11 @@ func (c *Client) HasKeyPerURL(ctx context.Context, keys []string) (bool, error) 
 // HasObject reports whether key shows an object now that is not known to be shorter than minSizeBytes. It reads
 // one byte.
 func (c *Client) HasObject(ctx context.Context, key string, minSizeBytes int64) (exists bool, err error) {
-	target := c.getEndpoint(key)
+	target, hasResponse := c.getEndpoint(key), false
 	err = c.retry(ctx, target, "lookup", key, 0, func(ctx context.Context) error {
 		body, err := target.openRange(ctx, key, max(minSizeBytes-1, 0), 1)
 		isTruncated := errors.Is(err, errTruncated)
+		hasResponse = !isCertificateError(err)
 		exists = err == nil || (isTruncated && minSizeBytes == 0)
 		if err == nil {
 			_, _ = body.Read(make([]byte, 1)) // The connection is reused only after the end of the body.
@@ -97,7 +98,7 @@ func (c *Client) HasObject(ctx context.Context, key string, minSizeBytes int64) 
 		}
 		return nil
 	})
-	if model.HasCode(err, model.CodeMisconfigured) {
+	if hasResponse && model.HasCode(err, model.CodeMisconfigured) {
 		err = c.confirmMissingKey(ctx, key, err)
 	}
 	return exists, err

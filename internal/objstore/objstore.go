@@ -37,9 +37,11 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/auth/certificates"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -58,6 +60,11 @@ type Options struct {
 	SecretAccessKey string `yaml:"secret_access_key"`
 	// UseInstanceRole takes credentials from the cloud metadata service, which is never contacted otherwise.
 	UseInstanceRole bool `yaml:"use_instance_role"`
+	// CAFile has the certificate authorities to trust instead of the system's. It is reloaded.
+	CAFile string `yaml:"ca_file"`
+	// Encryption is "sse-s3", "sse-kms", or empty for the bucket's default. Reads need no setting.
+	Encryption string `yaml:"encryption"`
+	KMSKeyID   string `yaml:"kms_key_id"` // For "sse-kms". The default is the store's own key.
 	// RetryTimeout is the time after which a failing operation is not attempted again. The default is 30 s.
 	RetryTimeout time.Duration `yaml:"retry_timeout"`
 }
@@ -67,6 +74,9 @@ type Client struct {
 	endpoints    []*endpoint
 	retryTimeout time.Duration
 	latency      latencyEstimator
+	encryption   encrypt.ServerSide // Nil for the bucket's default.
+	// Authorities is that of Options.CAFile, or nil.
+	Authorities *certificates.Source
 }
 
 // Object is an entry of a listing.
@@ -79,8 +89,15 @@ type Object struct {
 // New returns a Client. It sends no request.
 func New(options Options) (*Client, error) {
 	client := &Client{retryTimeout: cmp.Or(options.RetryTimeout, 30*time.Second)}
+	var err error
+	if client.encryption, err = options.parseEncryption(); err != nil {
+		return nil, err
+	}
+	if client.Authorities, err = certificates.Open(certificates.Files{CAFile: options.CAFile}); err != nil {
+		return nil, fmt.Errorf("object_store.ca_file: %w", err)
+	}
 	for rawURL := range strings.SplitSeq(options.URL, ",") {
-		target, err := options.newEndpoint(rawURL)
+		target, err := options.newEndpoint(rawURL, client.Authorities)
 		if err != nil && strings.Contains(options.URL, "@") { // A comma in a password splits it from its "@".
 			return nil, model.Errorf(model.CodeInvalidArgument, "object store url=%q is invalid; "+
 				"credentials belong in access_key_id and secret_access_key", redactURL(options.URL))
@@ -106,13 +123,14 @@ func (c *Client) Put(ctx context.Context, key string, data []byte) error {
 }
 
 // upload sends Content-MD5, which every S3 server supports and which satisfies buckets with Object Lock.
+// Nothing relies on the ETag, which is no MD5 of an encrypted object.
 func (c *Client) upload(ctx context.Context, key string, data []byte) error {
 	target, size, digest := c.getEndpoint(key), int64(len(data)), md5.Sum(data)
 	return c.retry(ctx, target, "put", key, size, func(ctx context.Context) error {
 		body := &requestBody{reader: bytes.NewReader(data)}
 		defer body.detach()
 		_, err := target.core.PutObject(ctx, target.bucket, target.prefix+key, body, size,
-			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true, ServerSideEncryption: c.encryption})
 		return err
 	})
 }

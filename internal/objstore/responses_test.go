@@ -84,8 +84,8 @@ func TestUnknownCertificateAuthorityIsNamed(t *testing.T) {
 	server := httptest.NewTLSServer(http.NotFoundHandler())
 	defer server.Close()
 	err := createClient(t, Options{URL: server.URL, RetryTimeout: time.Second}).Put(t.Context(), "key", []byte("data"))
-	if !model.HasCode(err, model.CodeMisconfigured) || !strings.Contains(err.Error(), "SSL_CERT_FILE") {
-		t.Errorf("error=%v, expected CodeMisconfigured with the remedy SSL_CERT_FILE", err)
+	if !model.HasCode(err, model.CodeMisconfigured) || !strings.Contains(err.Error(), "object_store.ca_file") {
+		t.Errorf("error=%v, expected CodeMisconfigured with the remedy object_store.ca_file", err)
 	}
 }
 

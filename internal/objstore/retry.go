@@ -95,10 +95,13 @@ func (c *Client) retry(
 		return ctx.Err()
 	case isCertificateError(err):
 		return model.Errorf(model.CodeMisconfigured, "the TLS certificate of object store host=%s is not trusted; "+
-			"for a private certificate authority, set SSL_CERT_FILE to its PEM file: %v", target.host, err)
+			"for a private certificate authority, set object_store.ca_file to its PEM file: %v", target.host, err)
+	case isEncryptionError(err):
+		return model.Errorf(model.CodeMisconfigured, "the %s of key=%s failed because of the object store's encryption; "+
+			"check object_store.encryption and the KMS key: %v", operation, key, err)
 	case isMisconfigured(err):
 		return model.Errorf(model.CodeMisconfigured,
-			"the object store refused the %s of bucket=%s key=%s with code=%s: %v",
+			"the object store refused the %s of bucket=%s key=%s with code=%s; check object_store.url, its region and its credentials: %v",
 			operation, target.bucket, key, minio.ToErrorResponse(err).Code, err)
 	case minio.ToErrorResponse(err).Code == minio.NoSuchKey, errors.Is(err, errTruncated):
 		failure := model.Errorf(model.CodeUnavailable, "object store %s of key=%s failed", operation, key)
@@ -114,12 +117,13 @@ func isCertificateError(err error) bool {
 	return errors.As(err, new(*tls.CertificateVerificationError))
 }
 
-// isMisconfigured reports whether err is due to the credentials, the permissions, the trusted certificates, the
+// isMisconfigured reports whether err is due to the credentials, the permissions, the trusted certificates, the encryption, the
 // bucket's name or its region.
 func isMisconfigured(err error) bool {
 	response := minio.ToErrorResponse(err)
 	return response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusUnauthorized ||
-		isCertificateError(err) || slices.Contains(misconfigurationCodes, response.Code)
+		isCertificateError(err) || isEncryptionError(err) ||
+		slices.Contains(misconfigurationCodes, response.Code)
 }
 
 // misconfigurationCodes are the S3 error codes for such causes whose status is neither 401 nor 403.
