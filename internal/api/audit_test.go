@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,9 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/audit"
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/auth/openid"
+	"github.com/epochstore/epochstore/internal/auth/openid/openidtest"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -54,4 +58,40 @@ func TestAbortedResponseIsAuditedBeforeAndAfter(t *testing.T) {
 			t.Errorf("stored=%+v, expected one aborted request with its bytes", stored)
 		}
 	})
+}
+
+// BenchmarkAccessControl measures what authentication and the audit add to a request, apart from storing its record.
+func BenchmarkAccessControl(b *testing.B) {
+	provider, keysFile := openidtest.Start(b), filepath.Join(b.TempDir(), "keys.yaml")
+	key, keyErr := auth.CreateKey(keysFile, "", "team", []auth.Scope{ScopeRead})
+	keyring, keyringErr := auth.OpenKeyring(keysFile)
+	users, usersErr := auth.NewUsers(auth.OIDCOptions{
+		Options: openid.Options{Issuer: provider.URL, ClientID: openidtest.ClientID},
+		Groups:  map[string]auth.Grant{"sre": {Tenants: []string{"team"}, Scopes: []auth.Scope{ScopeRead}}},
+	}, time.Now)
+	if err := errors.Join(keyErr, keyringErr, usersErr); err != nil {
+		b.Fatal(err)
+	}
+	log := audit.NewLog(audit.Options{
+		Directory: b.TempDir(), MaxQueueBytes: 1 << 30, GetTime: time.Now, Logger: slog.Default(),
+		GetMasker: func(string) *redact.Masker { return nil },
+		Store:     func(context.Context, []client.AuditRecord) error { return nil },
+	})
+	var running sync.WaitGroup
+	b.Cleanup(running.Wait)
+	running.Go(func() { log.Run(b.Context()) })
+	body := `{"snapshot": "` + strings.Repeat("checkout 20270109 ", 12) + `"}`
+	for _, testCase := range []struct {
+		name, secret string
+		log          *audit.Log
+	}{{"key", key, nil}, {"token", provider.SignToken(openidtest.Claims{"groups": "sre"}), nil}, {"audited key", key, log}} {
+		router := newEchoRouter(Options{Keyring: keyring, Users: users, Audit: testCase.log})
+		b.Run(testCase.name, func(b *testing.B) {
+			for b.Loop() {
+				if response := sendRequest(router, echoURL, body, "Authorization", "Bearer "+testCase.secret); response.Code != http.StatusOK {
+					b.Fatal(response.Body)
+				}
+			}
+		})
+	}
 }

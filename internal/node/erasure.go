@@ -56,6 +56,12 @@ func (n *node) purgeDirectory(ctx context.Context, cuts model.Cuts) error {
 			return fmt.Errorf("its replica of shard=%d has not truncated its log", shard)
 		}
 	}
+	if n.auditLog != nil { // Its spool can have the value, which the Store masks only during the erasure.
+		if err := n.auditLog.Flush(ctx); err != nil {
+			return fmt.Errorf("it has not stored its audit records: %w", err)
+		}
+		n.auditLog.Sync()
+	}
 	n.clearCaches()
 	return n.host.PurgeLog(ctx)
 }
