@@ -95,7 +95,7 @@ func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
 			if err != nil {
 				return err
 			}
-			defer release() //nolint:gocritic // An erasure must wait for the batch.
+			defer release() // An erasure must wait for the batch.
 			maskersByTenant[record.Tenant] = maskers
 		}
 		for _, masker := range maskersByTenant[record.Tenant] {
