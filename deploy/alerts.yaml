@@ -28,8 +28,22 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot load its keys file, or its node certificate has expired."
+          summary: "{{ $labels.instance }} cannot load its keys file or a certificate file, or a certificate has expired."
           description: "epochstore admin status has the reason."
+      - alert: EpochstoreAuditFailing
+        expr: epochstore_audit_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot spool or store its audit records."
+          description: "epochstore admin status has the reason."
+      - alert: EpochstoreIdentityProviderDown
+        expr: epochstore_identity_provider_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the identity provider."
+          description: "API keys and issued tokens work, but sign-ins can fail."
       - alert: EpochstoreScrapeFailing
         expr: up == 0 and on (job) epochstore_catalog_up
         for: 2m

@@ -30,8 +30,10 @@ func TestAlertsFireWhileTheirConditionsHold(t *testing.T) {
 			`epochstore_ingest_refusals_total{code="unavailable"} 0+60x120`,
 			"epochstore_ingest_refusals_total 0+1x120\n epochstore_ingest_batches_total 0+1000x120",
 		},
-		"EpochstoreDamagedObjects":     {"epochstore_damaged_objects 1x120", "epochstore_damaged_objects 1 0x120"},
-		"EpochstoreCredentialsFailing": {"epochstore_credentials_failing 1x120", "epochstore_credentials_failing 0x120"},
+		"EpochstoreDamagedObjects":       {"epochstore_damaged_objects 1x120", "epochstore_damaged_objects 1 0x120"},
+		"EpochstoreCredentialsFailing":   {"epochstore_credentials_failing 1x120", "epochstore_credentials_failing 0x120"},
+		"EpochstoreAuditFailing":         {"epochstore_audit_failing 1x120", "epochstore_audit_failing 0x120"},
+		"EpochstoreIdentityProviderDown": {"epochstore_identity_provider_up 0x120", "epochstore_identity_provider_up 1x120"},
 		"EpochstoreScrapeFailing": {
 			"epochstore_catalog_up" + firstNode + " 1x120\n up" + secondNode + " 0x120",
 			catalogUp + "up" + secondNode + " 1x120\n " + `up{job="other",instance="b"} 0x120`,
