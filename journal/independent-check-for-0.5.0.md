@@ -163,3 +163,22 @@ Not run: a high load, an upgrade from 0.4.0, wrong clocks, full disks, bucket ou
 No fault run has had a manifest file, because a part is archived only 6 hours after its commit. Do counts, retries, ID lookups, pins and restores stay exact when
 power losses and partitions interrupt the archiving and the expiry of manifest files? Does the relief of a saturated leader, which only a unit test bounds, settle on
 separate machines? And does an erasure hold through a power loss, and on a node that missed it? A power loss and a node with its own processors need separate machines.
+
+### Method
+
+A fourth model tester ran 69f4768e on six machines with 2 cores in three zones, and two for the clients and the bucket: 12 core-hours. A build overlay archived
+2 parts after 60 s instead of 64 after 6 hours, and paused before each commit, so **the product's own constants have still not run**. Data was hot for 40 s and warm until
+4 minutes. The clients were those of the third check. A new one counted, looked up and resent batches of archived days, which kept gaining late records, and of a day that expired under its pin.
+
+| Run | Faults | Result |
+|---|---|---|
+| 1: 10 minutes, 44 archivings, 4 to 24 shards | Power losses of a zone, of two single nodes and twice of all; a zone's disks lost during a split; a zone cut off, cut one way and paused; a bucket outage | No violation in 112,900 batches, 41,600 exact retries, 15,700 repeated reads, 3,326 rule samples and 1,440 notes. `loadgen` verified 8.5 million records. |
+| 2: all pins released, 58 more archivings | A bucket outage, a zone cut off, a power loss of all | 5,465 counts and 2,186 ID lookups were exact. The expired manifest file's objects were deleted, but no fault hit that moment. |
+| 3: 294,000 records a second, which saturated the nodes | Busy loops on three nodes, a power loss, and by chance 65% of steal time on one | 123 million records were exact. **Two pinned reads got 429 for 72 and 97 s**, which `test/promises` reports as 13 violations. |
+| 4: all disks lost, restored into 5 shards, doubled at once | | Archived counts, lookups, reports and notes were equal, and 6,800 resends were duplicates. |
+
+In run 3, the node with steal time gave up three of its four leaderships, and no other node followed. The busy loops moved none. The burst limit refused some batches of the
+new tenant for all 7 minutes, and one waited 131 s. Reads are the lowest class, so the 429s are explicit refusals and no broken promise, but a saturated node can refuse a small tenant for that long.
+
+Two reads of incidents differed only in `held_until`, as in the third check. An archive pass deletes expired objects only after it has archived everything, which took 5 minutes
+with the overlay's pauses. Only parts that are older than every pin are archived, so a hold of 30 days delays all archiving by that long.
