@@ -31,6 +31,7 @@ const (
 	violationStale        violationKind = "stale_snapshot"
 	violationOldEpoch     violationKind = "read_of_old_epoch"
 	violationHiddenLag    violationKind = "unreported_lag"
+	violationLeak         violationKind = "masked_value_returned"
 	violationProgression  violationKind = "skipped_or_repeated_value"
 	violationAvailability violationKind = "no_recovery"
 )
@@ -94,6 +95,7 @@ func checkHistory(events []*event, stockHistory *stocksenders.History) *report {
 	c.checkSnapshots()
 	c.checkObservations()
 	c.checkProgressions()
+	c.checkErasure()
 	c.checkFinalSnapshot()
 	c.checkStockFreshness(stockHistory)
 	return &c.report
@@ -217,6 +219,7 @@ func (c *checker) checkReadStatuses() {
 	}
 	expectedStatuses := map[string][]int{
 		kindPin:     {http.StatusOK},
+		kindPush:    {http.StatusNoContent},
 		kindRelease: {http.StatusOK, http.StatusNoContent, http.StatusGone},
 		kindUnknown: {http.StatusNotFound},
 		kindRead:    {http.StatusOK},

@@ -5,7 +5,7 @@ import "time"
 // maximumRuleDelay is the default of rules.max_wait, plus the longest fault.
 const maximumRuleDelay = 150*time.Second + outageLimit
 
-// checkProgressions checks that each evaluation of a rule and each note of an incident is stored once, without a gap.
+// checkProgressions checks that each evaluation of a rule, note of an incident and pushed line is stored once, without a gap.
 func (c *checker) checkProgressions() {
 	var newestSampleTime int64 // Or the time of the first read.
 	for _, read := range c.events {

@@ -74,6 +74,9 @@ func buildValidHistory() testHistory {
 		Kind: kindRead, API: apiRecordedSamples, Progression: &progression{Values: []int64{2000, 4000, 6000}, Step: 2000},
 	})
 	add("notes", 13, 200, event{Kind: kindRead, API: "note", Progression: &progression{[]int64{1, 2}, 1, 2}})
+	add("running erasure", 12, 200, event{Kind: kindRead, ErasureState: "masking_rows"})
+	add("lines", 13, 200, event{Kind: kindRead, HasErasedValue: true})
+	add("complete erasure", 14, 200, event{Kind: kindRead, ErasureState: "complete"})
 	add("unknown ID", 14, 404, event{Kind: kindUnknown})
 	add("release", 15, 204, event{Kind: kindRelease, Snapshot: "early"})
 	add("released read", 16, 410, event{Kind: kindRead, API: "steps", Snapshot: "early"})
@@ -151,6 +154,11 @@ func TestCheckHistory(t *testing.T) {
 		{"evaluation repeated", func(h testHistory) { h["samples"].Progression.Values[2] = 4000 }, violationProgression},
 		{"evaluations stop", func(h testHistory) { h["samples"].Start = 300 * second }, violationAvailability},
 		{"last note lost", func(h testHistory) { h["notes"].Progression.ExpectedCount = 3 }, violationProgression},
+		{"redacted value read", func(h testHistory) { h["lines"].HasRedactedValue = true }, violationLeak},
+		{"erased value read", func(h testHistory) { h["final totals"].HasErasedValue = true }, violationLeak},
+		{"erasure never completes", func(h testHistory) {
+			h["complete erasure"] = &event{Start: 1000 * second, End: 1001 * second, ErasureState: "deleting_copies"}
+		}, violationAvailability},
 		{"summary of a later epoch",
 			func(h testHistory) { h["overview"].Overview.Services[0].Logs[1] = 3 }, violationSummary},
 		{"summary of records never sent", func(h testHistory) { h["overview"].Overview.Services[0].Requests[0] = 1 },

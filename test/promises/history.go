@@ -15,6 +15,7 @@ const (
 	kindBatch    = "batch"    // A batch was generated. It is not a request.
 	kindWrite    = "write"    // A first attempt or an exact retry.
 	kindConflict = "conflict" // An acknowledged batch ID with another payload.
+	kindPush     = "push"     // A first attempt or an exact retry of a line in Loki's format.
 	kindPin      = "pin"
 	kindRelease  = "release"
 	kindRead     = "read"
@@ -58,9 +59,13 @@ type event struct {
 	Investigation  *investigationSummary     `json:"investigation,omitempty"`
 	Overview       *overview                 `json:"overview,omitempty"`
 	Progression    *progression              `json:"progression,omitempty"`
+
+	ErasureState     string `json:"erasure_state,omitempty"`
+	HasRedactedValue bool   `json:"has_redacted_value,omitempty"`
+	HasErasedValue   bool   `json:"has_erased_value,omitempty"`
 }
 
-// progression has the times of a rule's samples in milliseconds, or the numbers of an incident's notes.
+// progression has the times of a rule's samples in milliseconds, or the numbers of an incident's notes or of pushed lines.
 type progression struct {
 	Values []int64 `json:"values"`
 	Step   int64   `json:"step"`

@@ -88,6 +88,7 @@ func (w *workload) run() {
 		workers.Go(func() { w.runWriter(target) })
 	}
 	workers.Go(w.runRules)
+	workers.Go(w.runErasure)
 	workers.Go(w.runIncidentNotes)
 	repeatDuringLoad := func(workerCount int, interval time.Duration, step func()) {
 		for range workerCount {
@@ -179,9 +180,15 @@ func (w *workload) auditNewSnapshot() {
 		foreign.header = map[string]string{"X-Snapshot-Id": computeDigest([]byte(pinnedSnapshot.ID))}
 	}
 	w.send(foreign)
-	w.sendWithRetries(request{event: event{Kind: kindRelease, Snapshot: pinnedSnapshot.ID}, method: http.MethodDelete,
-		path: "/api/v1/snapshots/" + pinnedSnapshot.ID})
+	w.releaseSnapshot(pinnedSnapshot.ID, w.tenant)
 	pickRandom(w.listReads())(w.send, pinnedSnapshot)
+}
+
+func (w *workload) releaseSnapshot(id, tenant string) {
+	w.sendWithRetries(request{
+		event: event{Kind: kindRelease, Snapshot: id}, method: http.MethodDelete, path: "/api/v1/snapshots/" + id,
+		header: map[string]string{"X-Scope-OrgID": tenant},
+	})
 }
 
 func (w *workload) auditSnapshot(send sender, pinnedSnapshot *snapshot) {
