@@ -72,13 +72,16 @@ func (w *workload) pushLine(tenant string, number int64) (commitToken string) {
 // pollErasure records the state of the erasure of tenant, and starts one if there is none.
 func (w *workload) pollErasure(tenant string) {
 	type response struct {
-		Erasures []struct{ Tenant, State string }
+		Erasures []struct {
+			Tenant, State string
+			WaitsFor      string `json:"waits_for"`
+		}
 	}
 	listing := w.send(withParser(buildRead(&snapshot{}, "erasures", http.MethodGet, erasuresPath, nil),
 		func(historyEvent *event, decodedResponse response) error {
 			for _, listedErasure := range decodedResponse.Erasures {
 				if listedErasure.Tenant == tenant {
-					historyEvent.ErasureState = listedErasure.State
+					historyEvent.ErasureState, historyEvent.Error = listedErasure.State, listedErasure.WaitsFor
 				}
 			}
 			return nil
