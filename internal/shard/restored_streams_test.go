@@ -2,11 +2,13 @@ package shard
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -138,5 +140,32 @@ func TestIdleShardFlushesThroughTheRestorePointEvenWithoutALeader(t *testing.T) 
 	err := follower.replica.flush(t.Context())
 	if listing := cluster.catalog.ListBackup(); err != nil || !listing.IsComplete() {
 		t.Errorf("listing=%+v, error=%v, expected a complete listing", listing, err)
+	}
+}
+
+func TestRestoredOriginsKeepOnlyTheClosuresThatFollowedThem(t *testing.T) {
+	const closedAt = 1000
+	builder := progress.NewBuilder()
+	for instance, delivery := range map[string]progress.Tick{"before": closedAt - 10, "after": closedAt + 10} {
+		origin := progress.Origin{Service: []byte("checkout"), Instance: []byte(instance), Progress: progress.New(testStartTime, testStartTime, delivery)}
+		origin.Sender = GetSender(testStream)
+		builder.Add(&origin)
+	}
+	table, restored := NewTable(), newTestCluster(t)
+	table.Streams[testStream] = &Stream{Key: testStream, ClosedDelivery: closedAt}
+	table.Transferred[model.StreamKey{Tenant: testTenant, Signal: testStream.Signal}] = newRunList(1, builder.Finish())
+	restored.restoreStreams(t, table.EncodeForBackup())
+	leader, isClosed := restored.leader.replica, map[string]bool{}
+	leader.base.Advance(leader.headers, leader.table.Index).visitRunLists(func(_ model.StreamKey, origins *RunList) {
+		for run := range origins.RunsAfter(0) {
+			for origin := range run.Origins() {
+				if isClosed[string(origin.Instance)] = origin.IsClosed; origin.LastDelivery != 0 || origin.NewestTime != testStartTime {
+					t.Errorf("origin=%+v, expected its record time and no delivery time", origin)
+				}
+			}
+		}
+	})
+	if expected := map[string]bool{"before": true, "after": false}; !maps.Equal(isClosed, expected) {
+		t.Errorf("is_closed=%v, expected %v", isClosed, expected)
 	}
 }
