@@ -62,13 +62,17 @@ others on one node. A selector now excludes the producers whose inputs require a
 | A process for each evaluation | Exact, but `query` needs a protocol. |
 | **Rewrite the syntax tree, so that each text, argument and result is charged to a budget** | Chosen. Only `printf` and the two regular expression functions can exceed their arguments by more than a constant, so they are charged in advance. Prometheus's `AlertingRule` accepts no functions, so 40 lines replace it. |
 
-A limit fails the rule, which keeps its alerts. As the text of a label, the failure would resolve one alert and fire another.
+A template with five actions takes 0.15 ms, against 0.10 to 0.19 ms before, on a busy machine. A limit fails the rule, which keeps its alerts. As the text of a label, the failure would resolve one alert and fire another.
 
 ## Against Prometheus
 
 kube-prometheus's 239 rules ran for 18 minutes on 1,092 generated series, in a real Prometheus and in 3 nodes of which each was killed once. All 50,269
 samples of 1,257 series (67 recorded metrics, 100 alert names) had equal times, and values within 1e-9. An earlier run differed, because Prometheus had
 no results for 8 minutes in which the store had them all; the whole machine probably stalled. `test/alerting` repeats this with rules of its own.
+
+After the changes above, the same rules ran for 7 minutes on 768 series generated from their selectors, with each node down for 50 s, against Prometheus's
+rule manager, engine and storage as libraries. All 7,139 samples of 716 series (65 recorded metrics, 92 alert names) were equal. A first run had `max_wait: 0s`, and some alerts ended
+one or two evaluations late, probably because the epoch then precedes the evaluation time, so that the data counts as late.
 
 ## Cost
 
