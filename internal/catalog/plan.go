@@ -7,12 +7,22 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
+// HasSignal reports whether s selects signal.
+func (s *Selector) HasSignal(signal model.Signal) bool {
+	return len(s.Signals) == 0 || slices.Contains(s.Signals, signal)
+}
+
+// HasService reports whether s selects service.
+func (s *Selector) HasService(service string) bool {
+	_, exists := slices.BinarySearch(s.Services, service)
+	return exists || len(s.Services) == 0
+}
+
 // Matches reports whether a segment of part can hold selected rows.
 func (s *Selector) Matches(part *Part) bool {
 	for index := range part.Segments {
 		segment := &part.Segments[index]
-		if segment.Tenant != s.Tenant || !segment.Times.Overlaps(s.Times) ||
-			(len(s.Signals) > 0 && !slices.Contains(s.Signals, segment.Signal)) {
+		if segment.Tenant != s.Tenant || !segment.Times.Overlaps(s.Times) || !s.HasSignal(segment.Signal) {
 			continue
 		}
 		first, _ := slices.BinarySearch(s.Services, segment.FirstService)

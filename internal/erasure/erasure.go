@@ -51,6 +51,7 @@ type Catalog interface {
 type Shards interface {
 	Commit(ctx context.Context, shard model.ShardID, command shard.Command) (model.LogPosition, error)
 	FlushAll(ctx context.Context) error
+	VisitSenderNames(tenant string, visit func(signal model.Signal, service, name string))
 }
 
 // Options configures a Service. The error of a hook says what the erasure waits for, and the hook is then called again.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/tier/member"
 )
@@ -88,6 +89,24 @@ func (s *Service) runNodeStep(ctx context.Context, step nodeStep) (_ struct{}, e
 		if err = s.options.EraseDerived(ctx, step.Erasure, masker); err == nil && phase == catalog.DeletingCopies {
 			err = s.options.PurgeNode(ctx, step.FlushedCuts)
 		}
+		if err == nil && phase == catalog.DeletingCopies {
+			err = s.reportSenderNames(ctx, &step.Erasure, masker)
+		}
 	}
 	return struct{}{}, err
+}
+
+// reportSenderNames records a match in the stream tables, which outlast rows, and have names that no row has.
+func (s *Service) reportSenderNames(ctx context.Context, erasure *catalog.Erasure, masker *redact.Masker) error {
+	selector, hasMatch := &erasure.Selector, false
+	s.options.Shards.VisitSenderNames(selector.Tenant, func(signal model.Signal, service, name string) {
+		hasMatch = hasMatch || selector.HasSignal(signal) && (service == "" || selector.HasService(service)) &&
+			masker.MaskString(name) != name
+	})
+	if !hasMatch {
+		return nil
+	}
+	return s.options.Catalog.UpdateErasure(ctx, catalog.ErasureCommand{
+		ID: erasure.ID, Step: erasure.Step, Progress: &catalog.ErasureProgress{HasIdentityMatches: true},
+	})
 }

@@ -59,10 +59,9 @@ func (t *scanTask) selectsBlock(info *part.BlockInfo) bool {
 	if t.Erasure.Phase == catalog.ErasingDerived {
 		return t.Erasure.IsDerivedTenant(info.Tenant)
 	}
-	return info.Tenant == selector.Tenant && (len(selector.Signals) == 0 || slices.Contains(selector.Signals, info.Signal)) &&
+	return info.Tenant == selector.Tenant && selector.HasSignal(info.Signal) &&
 		slices.ContainsFunc(info.Services, func(rows part.ServiceRows) bool {
-			_, hasService := slices.BinarySearch(selector.Services, rows.Service)
-			return (hasService || len(selector.Services) == 0) && rows.Times.Overlaps(selector.Times)
+			return selector.HasService(rows.Service) && rows.Times.Overlaps(selector.Times)
 		})
 }
 

@@ -311,8 +311,7 @@ func (m *Masker) selectsIdentity(data []byte) bool {
 		}
 	}
 	return m.findRanges(identity.Service) != nil || m.findRanges(identity.Host) != nil || m.findRanges(source) != nil ||
-		!bytes.Equal(before.Service, after.Service) || !bytes.Equal(before.Host, after.Host) ||
-		!bytes.Equal(before.InstanceID, after.InstanceID)
+		!bytes.Equal(before.AppendProcess(nil), after.AppendProcess(nil))
 }
 
 func (m *Masker) maskSeries(data []byte) ([]byte, bool) {

@@ -218,6 +218,18 @@ func TestRepeatedErasureStillCountsAKeptHost(t *testing.T) {
 	}
 }
 
+func TestEveryPartOfAnInstanceNameCountsAsAKeptIdentity(t *testing.T) {
+	for _, key := range []string{"k8s.namespace.name", "deployment.environment.name", "k8s.pod.name", "k8s.container.name"} {
+		payload := convertJSON(t, model.Logs, `{"resourceLogs":[{"resource":{"attributes":[
+			{"key":"service.name","value":{"stringValue":"a"}}, {"key":"host.name","value":{"stringValue":"b"}},
+			{"key":"`+key+`","value":{"stringValue":"preview-jane"}}]},"scopeLogs":[{"logRecords":[{"timeUnixNano":"1"}]}]}]}`)
+		_, rows := maskBothWays(t, compileRules(t, cardRule), otlp.FormatOTLP, model.Logs, payload)
+		if _, counts := compileRules(t, redact.Rule{Value: "jane"}).MaskBlock(rows); counts.KeptIdentity != 1 {
+			t.Errorf("key=%s has %+v, expected one row that keeps its instance", key, counts)
+		}
+	}
+}
+
 // The card rule alone skips the fields without a candidate. A second rule makes it parse them all.
 func TestCandidateIndexMissesNoCard(t *testing.T) {
 	indexed, parsing := compileRules(t, cardRule), compileRules(t, cardRule, redact.Rule{Attribute: "absent"})

@@ -179,6 +179,19 @@ func TestInvalidRequestsEchoNoValueAndASenderNameIsNotCalledErased(t *testing.T)
 	}
 }
 
+func TestValueInAStreamTableIsNotCalledErased(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	_, err := c.SendBatch(t.Context(), client.Batch{
+		StreamKey: client.StreamKey{Signal: client.Logs, Source: "host", Session: card}, Sequence: 1,
+		Payload: client.Payload{Body: encodeRecords(client.Logs, erasedService, time.Now(), secrets)},
+	})
+	requireSuccess(t, err)
+	erasure, err := c.StartErasure(t.Context(), request)
+	requireSuccess(t, err)
+	c.waitForState(erasure.ID, client.ErasureIncomplete)
+}
+
 func TestUnreadableObjectDelaysOnlyTheEndOfAnErasure(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, startBucket(t))

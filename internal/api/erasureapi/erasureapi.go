@@ -182,7 +182,7 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 	}
 	if entry.HasIdentityMatches {
 		result.Remaining = append(result.Remaining,
-			"a rule matches the name of a service, host, source or instance, which is not masked, and expires with its records")
+			"a rule matches the name of a service, host, source, session or instance, which is never masked")
 	}
 	if entry.LostParts > 0 {
 		result.Remaining = append(result.Remaining, fmt.Sprintf("part_count=%d have no copy in the cluster; wipe the "+
