@@ -43,7 +43,7 @@ Three nodes on 8 cores of a machine with a load average of 70 to 85; one run eac
 | Run | Wall time | CPU-seconds |
 |---|---|---|
 | One log line: dry run | 2.1 s | 0.6 |
-| One log line: until `complete` | SMALL | |
+| One log line: until `complete` | 222 s | |
 | Large: dry run of `--cards` | 5.0 s | 31 |
 | Large: dry run of one value | 4.4 s | 27 |
 | Large: dry run of one attribute | 2.9 s | 19 |

@@ -223,7 +223,7 @@ func TestEveryPartOfAnInstanceNameCountsAsAKeptIdentity(t *testing.T) {
 		payload := convertJSON(t, model.Logs, `{"resourceLogs":[{"resource":{"attributes":[
 			{"key":"service.name","value":{"stringValue":"a"}}, {"key":"host.name","value":{"stringValue":"b"}},
 			{"key":"`+key+`","value":{"stringValue":"preview-jane"}}]},"scopeLogs":[{"logRecords":[{"timeUnixNano":"1"}]}]}]}`)
-		_, rows := maskBothWays(t, compileRules(t, cardRule), otlp.FormatOTLP, model.Logs, payload)
+		rows := decodePayload(t, otlp.FormatOTLP, model.Logs, payload)
 		if _, counts := compileRules(t, redact.Rule{Value: "jane"}).MaskBlock(rows); counts.KeptIdentity != 1 {
 			t.Errorf("key=%s has %+v, expected one row that keeps its instance", key, counts)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
@@ -262,6 +265,50 @@ func TestScanMissesNoRowAmongKillsMergesSplitsAndLateBatches(t *testing.T) {
 	stop()
 	tasks.Wait()
 	requireSuccess(t, c.ReleaseSnapshot(t.Context(), snapshot.ID))
+	c.waitForState(erasure.ID, client.ErasureComplete)
+	c.checkFiles()
+	c.checkRows(c.batches)
+}
+
+func TestOldDiskThatReturnsDuringAnErasureIsCleared(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	c.fillTiers()
+	node, oldDirectory := c.Nodes[2], filepath.Join(t.TempDir(), "old")
+	node.Kill()
+	requireSuccess(t, os.CopyFS(oldDirectory, os.DirFS(node.DataDirectory)))
+	requireSuccess(t, node.Start())
+	snapshot, err := c.CreateSnapshot(t.Context())
+	requireSuccess(t, err)
+	erasure, err := c.StartErasure(t.Context(), request)
+	requireSuccess(t, err)
+	c.waitForState(erasure.ID, client.ErasureAwaitingSnapshots)
+	requireSuccess(t, c.WaitUntilReady(t.Context()))
+	node.Kill()
+	requireSuccess(t, errors.Join(os.RemoveAll(node.DataDirectory), os.Rename(oldDirectory, node.DataDirectory), node.Start()))
+	requireSuccess(t, c.ReleaseSnapshot(t.Context(), snapshot.ID))
+	c.waitForState(erasure.ID, client.ErasureComplete)
+	c.checkFiles()
+	c.checkRows(c.batches)
+}
+
+func TestErasureNeedsNoBucket(t *testing.T) {
+	t.Parallel()
+	c := &testCluster{t: t, directory: t.TempDir(), bucket: testBucket{directory: t.TempDir()}}
+	c.Cluster, c.Client = devclustertest.Start(t, devcluster.Options{
+		NodeCount: 3, Executable: executable, Directory: c.directory, BeforeStart: func(cluster *devcluster.Cluster) error {
+			for _, node := range cluster.Nodes {
+				index := slices.Index(node.Argv, "--object-store-url")
+				node.Argv = slices.Delete(node.Argv, index, index+2)
+			}
+			return nil
+		},
+	}, "")
+	c.sendRecords(time.Now().Add(-100 * 24 * time.Hour))
+	requireSuccess(t, c.Compact(t.Context()))
+	c.sendRecords(time.Now())
+	erasure, err := c.StartErasure(t.Context(), request)
+	requireSuccess(t, err)
 	c.waitForState(erasure.ID, client.ErasureComplete)
 	c.checkFiles()
 	c.checkRows(c.batches)
