@@ -8,21 +8,48 @@ import (
 	"unsafe"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/otlp"
 )
 
-// candidateIndex has the offsets in a payload at which a card number can be, so that the card rule parses only the
-// fields around them. It is found without parsing, and so allows for tags and lengths that are digits too.
+// candidateIndex has the offsets in a payload at which a rule can match, so that only the fields around them are parsed.
+// It is found without parsing, and so allows for tags and lengths that are digits too.
 type candidateIndex struct {
 	payload []byte
-	offsets []int // Ascending. Each card number contains one.
+	offsets []int // Ascending. Each match, or the key of a selected value, contains one.
 }
 
 // A window has one bit for each byte. Only its first windowStride bytes start a match, which the others complete.
 const windowBytes, windowStride = 64, 64 - (minCardDigitCount - 1)
 
-func newCandidateIndex(payload []byte) *candidateIndex {
+// indexCandidates returns nil if payload has to be parsed whole.
+func (m *Masker) indexCandidates(format otlp.Format, payload []byte) *candidateIndex {
+	if m.lacksTerms || format != otlp.FormatOTLP && (m.isSelectedLabel([]byte("job")) || m.isSelectedLabel([]byte("instance"))) {
+		return nil
+	}
 	index := &candidateIndex{payload: payload}
-	for start := 0; start < len(payload); start += windowStride {
+	if m.findsCards {
+		index.addDigitsAndIntegers()
+		index.addFloats()
+	}
+	for _, selected := range m.terms {
+		index.addOccurrences(selected)
+	}
+	if index.isFull() {
+		return nil
+	}
+	slices.Sort(index.offsets)
+	return index
+}
+
+// isFull reports that the index would save no time, and bounds its memory to about that of the payload.
+func (c *candidateIndex) isFull() bool {
+	const minBytesPerOffset, minOffsetCount = 16, 256
+	return len(c.offsets) > len(c.payload)/minBytesPerOffset+minOffsetCount
+}
+
+func (c *candidateIndex) addDigitsAndIntegers() {
+	payload := c.payload
+	for start := 0; start < len(payload) && !c.isFull(); start += windowStride {
 		var digits, continuations uint64
 		if len(payload)-start >= windowBytes {
 			digits, continuations = classifyWindow((*[windowBytes]byte)(payload[start:]))
@@ -31,11 +58,8 @@ func newCandidateIndex(payload []byte) *candidateIndex {
 			copy(window[:], payload[start:])
 			digits, continuations = classifyWindow(&window)
 		}
-		index.addWindow(start, digits, continuations)
+		c.addWindow(start, digits, continuations)
 	}
-	index.addFloats()
-	slices.Sort(index.offsets)
-	return index
 }
 
 // classifyWindow returns the bytes that are digits, and those that continue a varint.
@@ -97,7 +121,7 @@ func (c *candidateIndex) canStartGroups(end int) bool {
 // addFloats adds the AnyValue messages with a double from 2^33 to 2^65 in magnitude.
 func (c *candidateIndex) addFloats() {
 	const doubleBytes, exponentMask, exponentBits = 8, 0x7e, 0x42
-	for offset := 0; ; offset++ {
+	for offset := 0; !c.isFull(); offset++ {
 		distance := bytes.IndexByte(c.payload[offset:], block.TagDoubleValue)
 		if offset += distance; distance < 0 || offset+doubleBytes >= len(c.payload) {
 			return
@@ -108,7 +132,7 @@ func (c *candidateIndex) addFloats() {
 	}
 }
 
-// excludes reports whether content, a slice of the payload, has no card number. Calls must follow the payload's order.
+// excludes reports whether content, a slice of the payload, has no match. Calls must follow the payload's order.
 func (c *candidateIndex) excludes(content []byte) bool {
 	if len(content) == 0 {
 		return true

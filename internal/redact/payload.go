@@ -55,11 +55,9 @@ func (m *Masker) MaskPayload(
 		requestSchema, exactPayload = requestSchemas[signal], otlp.GetExactBytes(payload)
 	case otlp.FormatRemoteWrite1:
 	}
-	var context position
-	if len(m.patterns)+len(m.attributeKeys) == 0 {
-		if context.candidates = newCandidateIndex(exactPayload); context.candidates.excludes(exactPayload) {
-			return payload, false
-		}
+	context := position{candidates: m.indexCandidates(format, exactPayload)}
+	if context.candidates != nil && context.candidates.excludes(exactPayload) {
+		return payload, false
 	}
 	maskedPayload, isChanged = rewriteFields(exactPayload, func(number uint64, content []byte) ([]byte, bool) {
 		maskedContent, isChanged := m.maskField(requestSchema.getField(number), content, context)

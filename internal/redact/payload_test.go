@@ -230,10 +230,12 @@ func TestEveryPartOfAnInstanceNameCountsAsAKeptIdentity(t *testing.T) {
 	}
 }
 
-// The card rule alone skips the fields without a candidate. A second rule makes it parse them all.
-func TestCandidateIndexMissesNoCard(t *testing.T) {
-	indexed, parsing := compileRules(t, cardRule), compileRules(t, cardRule, redact.Rule{Attribute: "absent"})
+// A further pattern without a literal makes a Masker parse the fields without a candidate too.
+func TestCandidateIndexMissesNoMatch(t *testing.T) {
+	rules := []redact.Rule{cardRule, {Attribute: "x.key"}, {Pattern: `^pin-(?P<value>\d)`}, {Pattern: `(?i)(cvv)+=\d$`}}
+	indexed, parsing := compileRules(t, rules...), compileRules(t, append(rules, redact.Rule{Pattern: "[QZ]"})...)
 	words := []string{
+		"X_KEY", "x.key", "key", "pin-", "CvV=", "cvv=",
 		card, "4222222222222", "4111 1111 1111 1111", "3782%20822463%2010005", "4111\u2013 1111-1111.1111", "4222 2222 2222 2",
 		"x", " ", "7", "%22", strings.Repeat("y", 30), strings.Repeat("y", 17),
 	}
@@ -243,6 +245,7 @@ func TestCandidateIndexMissesNoCard(t *testing.T) {
 	values := rapid.OneOf(texts, texts, rapid.SampledFrom([]block.Value{
 		block.NewInt(4222222222222), block.NewInt(-4111111111111111), block.NewInt(6200000000000000000),
 		block.NewFloat(4222222222222), block.NewFloat(-4111111111111111), block.NewInt(7),
+		blocktest.NewValue(map[string]any{"Key": 1, "y": card}),
 	}))
 	rapid.Check(t, func(generator *rapid.T) {
 		var scope []byte

@@ -56,7 +56,10 @@ type Masker struct {
 	findsCards    bool
 	patterns      []pattern
 	attributeKeys []string
-	scope         Scope
+	// terms has one for each pattern and attribute key, unless lacksTerms.
+	terms      []term
+	lacksTerms bool
+	scope      Scope
 }
 
 type pattern struct {
@@ -103,6 +106,7 @@ func (m *Masker) addRule(rule Rule) error {
 		return errors.New("value is not valid UTF-8")
 	case attribute != "":
 		m.attributeKeys = append(m.attributeKeys, attribute)
+		m.addTerm(attribute[strings.LastIndexAny(attribute, "._-")+1:]) // The rest can be the keys of enclosing maps.
 	case value != "":
 		return m.addPattern(buildValuePattern(value), false)
 	case rule.Pattern != "":
@@ -158,6 +162,7 @@ func (m *Masker) addPattern(text string, needsLuhn bool) error {
 		result.groups = []int{0}
 	}
 	m.patterns = append(m.patterns, result)
+	m.addTerm(findRequiredText(tree))
 	return nil
 }
 
@@ -169,15 +174,21 @@ func (m *Masker) MatchesKey(key string) bool { return m != nil && matchesKey(m.a
 
 func matchesKey[Key string | []byte](attributeKeys []string, key Key) bool {
 	for _, expectedKey := range attributeKeys {
-		index := 0
-		for len(key) == len(expectedKey) && index < len(key) && foldKeyByte(key[index]) == foldKeyByte(expectedKey[index]) {
-			index++
-		}
-		if index == len(expectedKey) {
+		if len(key) == len(expectedKey) && isSameKey(key, expectedKey) {
 			return true
 		}
 	}
 	return false
+}
+
+// isSameKey needs keys of one length.
+func isSameKey[Key string | []byte](key Key, expectedKey string) bool {
+	for index := range len(key) {
+		if foldKeyByte(key[index]) != foldKeyByte(expectedKey[index]) {
+			return false
+		}
+	}
+	return true
 }
 
 func foldKeyByte(character byte) byte {
