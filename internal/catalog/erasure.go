@@ -33,8 +33,9 @@ type Erasure struct {
 	ID       uint64
 	Selector Selector
 	// SealedRules is encrypted with a key that only the nodes have, and that they delete in a final phase.
-	SealedRules      []byte `cbor:",omitempty"`
-	RevokesSnapshots bool   `cbor:",omitempty"`
+	SealedRules      []byte        `cbor:",omitempty"`
+	SealedValues     []SealedValue `cbor:",omitempty"` // Some that its attribute rules have masked. It only grows.
+	RevokesSnapshots bool          `cbor:",omitempty"`
 	Phase            ErasurePhase
 	Wait             string `cbor:",omitempty"` // What it waits for, as a sentence for the operator.
 	StartedAt        int64  // Unix nanoseconds.
@@ -145,10 +146,11 @@ type ErasureProgress struct {
 // MaskCommand replaces a live Rewritten part, from the next epoch on, by one with the same rows and other values.
 // Earlier epochs keep the input.
 type MaskCommand struct {
-	Input       model.PartID
-	Output      Part
-	MaskedRows  int64
-	ChangedRows Selector `cbor:",omitzero"`
+	Input        model.PartID
+	Output       Part
+	MaskedRows   int64
+	ChangedRows  Selector      `cbor:",omitzero"`
+	SealedValues []SealedValue `cbor:",omitempty"`
 }
 
 // ListErasures returns the erasures of all tenants, oldest first. The result is immutable.
@@ -248,7 +250,7 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
 	erasure.Phase, erasure.Step, erasure.Scan, erasure.Wait = phase, erasure.Step+1, ErasureScan{}, ""
 	if !erasure.IsRunning() {
-		erasure.SealedRules, erasure.EndedAt = nil, c.getImportTime()
+		erasure.SealedRules, erasure.SealedValues, erasure.EndedAt = nil, nil, c.getImportTime()
 	}
 }
 
@@ -302,7 +304,7 @@ func (c *contents) maskPart(erasure *Erasure, command *MaskCommand) error {
 	}
 	erasure.MaskedRows, erasure.ChangedRows = erasure.MaskedRows+command.MaskedRows, erasure.ChangedRows.Include(command.ChangedRows)
 	erasure.ChangedTimes, erasure.LastChangeEpoch = erasure.ChangedTimes.Union(input.Times), nextEpoch
-	if erasure.FirstChangeEpoch == 0 {
+	if erasure.addSealedValues(command.SealedValues); erasure.FirstChangeEpoch == 0 {
 		erasure.FirstChangeEpoch = nextEpoch
 	}
 	return nil

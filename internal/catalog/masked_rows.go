@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
 )
 
 // ChangesRowsIn reports whether an epoch in (after, through] can have other rows than its predecessor because of e.
@@ -58,4 +59,23 @@ func (s *State) FindLastMaskEpoch(tenant string, epoch model.EpochNumber) (lastE
 		}
 	}
 	return lastEpoch
+}
+
+// SealedValue is a redact.AttributeValue, encrypted like Erasure.SealedRules.
+type SealedValue struct {
+	RuleIndex int `cbor:",omitempty"`
+	ID        [8]byte
+	Text      []byte
+}
+
+// addSealedValues keeps redact.MaxQuotedValueCount distinct values of each rule, and four times as many in all.
+func (e *Erasure) addSealedValues(values []SealedValue) {
+	counts, isKnown := map[int]int{}, map[[8]byte]bool{}
+	values, e.SealedValues = slices.Concat(e.SealedValues, values), nil
+	for _, value := range values {
+		if !isKnown[value.ID] && counts[value.RuleIndex] < redact.MaxQuotedValueCount && len(isKnown) < 4*redact.MaxQuotedValueCount {
+			counts[value.RuleIndex]++
+			isKnown[value.ID], e.SealedValues = true, append(e.SealedValues, value)
+		}
+	}
 }

@@ -67,6 +67,9 @@ func openMasker(erasure *catalog.Erasure, key []byte) (*redact.Masker, error) {
 		return nil, model.Errorf(model.CodeCorrupt, "the key of erasure id=%016x does not decrypt its rules", erasure.ID)
 	}
 	masker, err := redact.Compile(rules, deriveKey(key, "masks"))
+	if masker.HasAttributeRule() {
+		masker = masker.WithQuotedValues(openValues(erasure.SealedValues, key))
+	}
 	selector := &erasure.Selector
 	return masker.WithScope(redact.Scope{Signals: selector.Signals, Services: selector.Services, Times: selector.Times}), err
 }
@@ -81,7 +84,7 @@ type keyStore struct {
 	directory string
 	// startupTenants had a key when the node started. It is immutable.
 	startupTenants map[string]bool
-	maskers        sync.Map // By the ID of an erasure, its *redact.Masker.
+	maskers        sync.Map // By the ID of an erasure, its loadedMasker.
 	loads          singleflight.Group
 
 	mutex   sync.Mutex
@@ -151,17 +154,31 @@ func (k *keyStore) removeUnused(state *catalog.State) error {
 	return nil
 }
 
+type loadedMasker struct {
+	masker     *redact.Masker
+	valueCount int // See countQuotedValues.
+}
+
+// countQuotedValues is zero while the values still grow, because only the later phases need them.
+func countQuotedValues(erasure *catalog.Erasure) int {
+	if erasure.Phase == catalog.ErasingRows {
+		return 0
+	}
+	return len(erasure.SealedValues)
+}
+
 // getMasker returns the Masker of a running erasure, with its scope. It fetches a key that this node lacks.
 func (s *Service) getMasker(ctx context.Context, erasure *catalog.Erasure) (*redact.Masker, error) {
-	if masker, exists := s.keys.maskers.Load(erasure.ID); exists {
-		return masker.(*redact.Masker), nil
+	valueCount := countQuotedValues(erasure)
+	if loaded, exists := s.keys.maskers.Load(erasure.ID); exists && loaded.(loadedMasker).valueCount >= valueCount {
+		return loaded.(loadedMasker).masker, nil
 	}
-	masker, err, _ := s.keys.loads.Do(fmt.Sprint(erasure.ID), func() (any, error) {
+	masker, err, _ := s.keys.loads.Do(fmt.Sprint(erasure.ID, valueCount), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 		defer cancel()
 		masker, err := s.loadMasker(ctx, erasure)
 		if err == nil {
-			s.keys.maskers.Store(erasure.ID, masker)
+			s.keys.maskers.Store(erasure.ID, loadedMasker{masker, valueCount})
 		}
 		return masker, err
 	})

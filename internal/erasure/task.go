@@ -74,6 +74,7 @@ type partScan struct {
 	memory      part.BlockMemory
 	result      scanResult
 	changedRows catalog.Selector
+	values      redact.ValueCollector
 }
 
 func (s *Service) runScanTask(ctx context.Context, task scanTask) (_ scanResult, err error) {
@@ -137,7 +138,7 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 	if s.Erasure.Phase == catalog.ErasingDerived {
 		rows, counts.Changed, err = s.options.MaskInternalRows(&s.Erasure, s.masker, rows)
 	} else {
-		rows, counts = s.masker.MaskBlock(rows)
+		rows, counts = s.masker.WithCollector(&s.values).MaskBlock(rows)
 	}
 	s.result.IdentityRows += int64(counts.KeptIdentity)
 	if counts.Changed > 0 {
@@ -154,6 +155,10 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 }
 
 func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {
+	record, err := s.keys.get(s.Erasure.ID)
+	if err != nil {
+		return err
+	}
 	var output catalog.Part
 	if tier := s.Part.GetTier(); tier == model.Cold {
 		output, err = s.options.Store.PutPart(ctx, file, tier)
@@ -167,6 +172,7 @@ func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {
 		ID: s.Erasure.ID, Step: s.Erasure.Step,
 		Mask: &catalog.MaskCommand{
 			Input: s.Part.ID, Output: output, MaskedRows: s.result.countMatchedRows(), ChangedRows: s.changedRows,
+			SealedValues: sealValues(s.values.Values, record.Key),
 		},
 	})
 	if err != nil {

@@ -111,7 +111,7 @@ func listEntries(state *catalog.State) map[string][]*catalog.Part {
 		partCounts[tenant] += max(int64(entry.Listed.Files), 1)
 	}
 	for tenant, partCount := range partCounts {
-		if partCount < minEntryCount {
+		if partCount < minEntryCount || strings.HasPrefix(tenant, "\x00") { // An erasure purges no index of an internal tenant.
 			delete(byTenant, tenant)
 		}
 	}

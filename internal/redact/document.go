@@ -2,7 +2,6 @@ package redact
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -14,9 +13,6 @@ import (
 
 // The store's own documents, such as reports, quote values in sentences, apart from their keys.
 
-// minQuotedValueBytes is the length from which the value of an attribute is masked wherever a document has it.
-const minQuotedValueBytes = 3
-
 // structuralKeys are the fields of documents, in lower case and without '_', whose values programs interpret.
 var structuralKeys = []string{
 	"id", "report", "snapshot", "heldsnapshot", "holder", "pincreator", "requestid", "baselineoffset", "step",
@@ -25,10 +21,10 @@ var structuralKeys = []string{
 
 // MaskProse is MaskString for a sentence or a query. It also masks the rest of a line after a selected key and an operator.
 func (m *Masker) MaskProse(text string) string {
-	if text = m.MaskString(text); !m.HasAttributeRule() {
-		return text
+	if !m.HasAttributeRule() {
+		return m.MaskString(text)
 	}
-	lines := strings.Split(text, "\n")
+	lines := strings.Split(replaceValues(text, m.quotedValues), "\n")
 	for index, line := range lines {
 		for offset := range len(line) {
 			start := m.findValueStart(line, offset)
@@ -38,7 +34,7 @@ func (m *Masker) MaskProse(text string) string {
 			}
 		}
 	}
-	return strings.Join(lines, "\n")
+	return m.MaskString(strings.Join(lines, "\n"))
 }
 
 // maxOperatorBytes is the most bytes between the first character of an operator and a mask that is its operand.
@@ -147,22 +143,6 @@ func (d *documentMasker) collectValues(value gjson.Result, context jsonContext) 
 			d.firstWords = append(d.firstWords, strings.TrimRight(words[0], ".,;)}"))
 		}
 	}
-}
-
-// sortValues also removes those that are too short, or whose replacement would change a mask.
-func sortValues(values []string) []string {
-	values = slices.DeleteFunc(values, func(text string) bool {
-		return len(text) < minQuotedValueBytes || strings.Contains(text, maskPrefix) || strings.Contains(Mask, text)
-	})
-	slices.SortFunc(values, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(a, b)) })
-	return slices.Compact(values)
-}
-
-func replaceValues(text string, values []string) string {
-	for _, value := range values {
-		text = strings.ReplaceAll(text, value, Mask)
-	}
-	return text
 }
 
 func (d *documentMasker) appendValue(buffer []byte, value gjson.Result, context jsonContext) []byte {

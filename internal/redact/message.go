@@ -195,7 +195,7 @@ func (m *Masker) maskKeyValue(pair []byte, context position) ([]byte, bool) {
 	isSelected := false
 	if len(m.attributeKeys) > 0 {
 		key, value := block.ParseKeyValue(pair)
-		isSelected, context = m.enterKey(key, value.Type == block.Nested, context)
+		isSelected, context = m.enterKey(key, value, context)
 	}
 	return rewriteFields(pair, func(number uint64, content []byte) ([]byte, bool) {
 		switch {
@@ -225,9 +225,12 @@ func splitShortPair(pair []byte) (key, text []byte, isShort bool) {
 }
 
 // enterKey reports whether an attribute rule selects key, and returns the context of its value.
-func (m *Masker) enterKey(key []byte, isNested bool, context position) (isSelected bool, valueContext position) {
-	isSelected = matchesKey(m.attributeKeys, key)
-	if context.keyPaths == nil && !isNested {
+func (m *Masker) enterKey(key []byte, value block.Value, context position) (isSelected bool, valueContext position) {
+	ruleIndex := findKey(m.attributeKeys, key)
+	if isSelected = ruleIndex >= 0; isSelected && m.collector != nil && !isMask(value.Bytes) {
+		m.collector.addValue(ruleIndex, value.AppendText(nil))
+	}
+	if context.keyPaths == nil && value.Type != block.Nested {
 		return isSelected, context
 	}
 	paths := []string{string(key)}
@@ -262,7 +265,8 @@ func (m *Masker) maskNumber(value block.Value, isIdentifier bool) (block.Value, 
 	case value.Type != block.Int:
 		return value, false
 	}
-	if len(m.patterns) == 0 && (!m.findsCards || -minCardNumber < number && number < minCardNumber) {
+	// The pattern of an attribute key matches no number.
+	if len(m.patterns) == len(m.attributeKeys) && (!m.findsCards || -minCardNumber < number && number < minCardNumber) {
 		return value, false
 	}
 	text, isChanged := m.maskText(strconv.AppendInt(nil, number, 10), isIdentifier)
@@ -297,7 +301,7 @@ func (m *Masker) maskAttributeValue(key string, value block.Value, isIdentifier 
 	context := position{isIdentifier: isIdentifier}
 	if len(m.attributeKeys) > 0 {
 		var isSelected bool
-		if isSelected, context = m.enterKey([]byte(key), value.Type == block.Nested, context); isSelected {
+		if isSelected, context = m.enterKey([]byte(key), value, context); isSelected {
 			return m.maskWholeValue(value, isIdentifier)
 		}
 	}

@@ -8,10 +8,8 @@ package redact
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/url"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -28,7 +26,7 @@ const (
 	MaxRuleCount = 64
 	MaxRuleBytes = 1024 // Of each field of a Rule.
 
-	maxInstructionCount = 10000 // Of one compiled pattern.
+	maxInstructionCount = 50000 // Of one compiled pattern.
 )
 
 // KeyBytes is the size of a key.
@@ -44,9 +42,10 @@ type Rule struct {
 	Pattern string `json:"pattern,omitempty"`
 	// Luhn limits Pattern to matches whose digits pass the Luhn check. Without Pattern it selects payment card numbers.
 	Luhn bool `json:"luhn,omitempty"`
-	// Value is a text that is masked in any case, also percent-encoded and, if it is a long number, with separators.
+	// Value is a text that is masked in any case, also percent-encoded or escaped and, if it is a long number, with separators.
 	Value string `json:"value,omitempty"`
-	// Attribute is a key whose whole value is masked, at any depth. Case is ignored, and '.', '_' and '-' are equal.
+	// Attribute is a key whose whole value is masked, at any depth and in JSON or key=value text.
+	// Case is ignored, and '.', '_' and '-' are equal.
 	Attribute string `json:"attribute,omitempty"`
 }
 
@@ -57,14 +56,16 @@ type Masker struct {
 	patterns      []pattern
 	attributeKeys []string
 	// terms has one for each pattern and attribute key, unless lacksTerms.
-	terms      []term
-	lacksTerms bool
-	scope      Scope
+	terms        []term
+	lacksTerms   bool
+	quotedValues []string        // See sortValues.
+	collector    *ValueCollector // Optional.
+	scope        Scope
 }
 
 type pattern struct {
 	expression *regexp.Regexp
-	automaton  *dfa.Automaton // Nil if it would be too large.
+	automaton  *dfa.Automaton // It accepts at least the texts with a match. Nil if it would be too large.
 	groups     []int          // The groups to mask.
 	needsLuhn  bool
 }
@@ -105,8 +106,7 @@ func (m *Masker) addRule(rule Rule) error {
 	case !utf8.ValidString(value):
 		return errors.New("value is not valid UTF-8")
 	case attribute != "":
-		m.attributeKeys = append(m.attributeKeys, attribute)
-		m.addTerm(attribute[strings.LastIndexAny(attribute, "._-")+1:]) // The rest can be the keys of enclosing maps.
+		return m.addAttribute(attribute)
 	case value != "":
 		return m.addPattern(buildValuePattern(value), false)
 	case rule.Pattern != "":
@@ -119,39 +119,42 @@ func (m *Masker) addRule(rule Rule) error {
 	return nil
 }
 
-// buildValuePattern returns the pattern of Rule.Value.
-func buildValuePattern(value string) string {
-	const minSeparatedDigitCount = 10
-	quotedSeparators, digits := make([]string, len(separators)), value
-	for index, separator := range separators {
-		quotedSeparators[index], digits = regexp.QuoteMeta(separator), strings.ReplaceAll(digits, separator, "")
+func (m *Masker) addAttribute(key string) error {
+	lastPart := key[strings.LastIndexAny(key, "._-")+1:] // The rest can be the keys of enclosing maps.
+	fieldPattern, _, err := compilePattern(buildFieldPattern(key))
+	if err != nil {
+		return err
 	}
-	isNumber := len(digits) >= minSeparatedDigitCount && len(digits) <= maxCardDigitCount &&
-		strings.Trim(digits, "0123456789") == ""
-	if isNumber && strings.Count(value, ".") != 3 || isNumber && len(digits) >= minCardDigitCount { // No IPv4 address.
-		separator := fmt.Sprintf("(?:%s){0,%d}", strings.Join(quotedSeparators, "|"), maxSeparatorCount)
-		return strings.Join(strings.Split(digits, ""), separator)
-	}
-	jsonText, _ := json.Marshal(value) //nolint:errchkjson // A string always encodes.
-	spellings := []string{url.QueryEscape(value), url.PathEscape(value), string(jsonText[1 : len(jsonText)-1]), value}
-	for index := range spellings {
-		spellings[index] = regexp.QuoteMeta(spellings[index])
-	}
-	return "(?i)" + strings.Join(slices.Compact(spellings), "|")
+	// The automaton of the whole pattern would be too large.
+	filter, _ := syntax.Parse(`(?i)`+regexp.QuoteMeta(lastPart)+`(?:\\*"|=)`, syntax.Perl) // fieldPattern has the same text.
+	fieldPattern.automaton = dfa.Compile(filter)
+	m.attributeKeys, m.patterns = append(m.attributeKeys, key), append(m.patterns, fieldPattern)
+	m.addTerm(lastPart)
+	return nil
 }
 
 func (m *Masker) addPattern(text string, needsLuhn bool) error {
+	result, tree, err := compilePattern(text)
+	if err != nil {
+		return err
+	}
+	result.automaton, result.needsLuhn = dfa.Compile(tree), needsLuhn
+	m.patterns = append(m.patterns, result)
+	m.addTerm(findRequiredText(tree))
+	return nil
+}
+
+func compilePattern(text string) (result pattern, _ *syntax.Regexp, _ error) {
 	tree, err := syntax.Parse(text, syntax.Perl)
 	if syntaxError, isSyntaxError := errors.AsType[*syntax.Error](err); isSyntaxError {
-		return errors.New("pattern is not a valid RE2 expression: " + syntaxError.Code.String())
+		return result, nil, errors.New("pattern is not a valid RE2 expression: " + syntaxError.Code.String())
 	}
 	program, err := syntax.Compile(tree.Simplify())
 	if err != nil || len(program.Inst) > maxInstructionCount {
-		return fmt.Errorf("pattern compiles to more than instruction_limit=%d", maxInstructionCount)
+		return result, nil, fmt.Errorf("pattern compiles to more than instruction_limit=%d", maxInstructionCount)
 	}
-	result := pattern{expression: regexp.MustCompile(text), automaton: dfa.Compile(tree), needsLuhn: needsLuhn}
-	if result.expression.MatchString("") {
-		return errors.New("pattern matches the empty text")
+	if result.expression = regexp.MustCompile(text); result.expression.MatchString("") {
+		return result, nil, errors.New("pattern matches the empty text")
 	}
 	for group, name := range result.expression.SubexpNames() {
 		if name == valueGroupName {
@@ -161,24 +164,27 @@ func (m *Masker) addPattern(text string, needsLuhn bool) error {
 	if result.groups == nil {
 		result.groups = []int{0}
 	}
-	m.patterns = append(m.patterns, result)
-	m.addTerm(findRequiredText(tree))
-	return nil
+	return result, tree, nil
 }
 
-// HasAttributeRule reports whether a rule selects values by their key, so that MaskText cannot find them.
+// HasAttributeRule reports whether a rule selects values by their key, so that MaskText finds them only beside that.
 func (m *Masker) HasAttributeRule() bool { return m != nil && len(m.attributeKeys) > 0 }
 
 // MatchesKey reports whether the whole value of the attribute with key is masked.
 func (m *Masker) MatchesKey(key string) bool { return m != nil && matchesKey(m.attributeKeys, key) }
 
 func matchesKey[Key string | []byte](attributeKeys []string, key Key) bool {
-	for _, expectedKey := range attributeKeys {
+	return findKey(attributeKeys, key) >= 0
+}
+
+// findKey returns the index of key in attributeKeys, or -1.
+func findKey[Key string | []byte](attributeKeys []string, key Key) int {
+	for index, expectedKey := range attributeKeys {
 		if len(key) == len(expectedKey) && isSameKey(key, expectedKey) {
-			return true
+			return index
 		}
 	}
-	return false
+	return -1
 }
 
 // isSameKey needs keys of one length.

@@ -137,7 +137,7 @@ func findMask(text []byte, offset int) byteRange {
 
 func isMask(text []byte) bool { return len(text) > 0 && findMask(text, 0) == byteRange{0, len(text)} }
 
-// replaceRanges puts quotes around the mask of a number in a JSON object, which therefore stays valid.
+// replaceRanges puts quotes around the mask of a value that is no string in a JSON object, which therefore stays valid.
 func (m *Masker) replaceRanges(text []byte, ranges []byteRange, isIdentifier bool) []byte {
 	result := make([]byte, 0, len(text)+len(Mask))
 	isJSON := !isIdentifier && bytes.HasPrefix(bytes.TrimSpace(text), []byte(`{"`))
@@ -146,7 +146,7 @@ func (m *Masker) replaceRanges(text []byte, ranges []byteRange, isIdentifier boo
 		precedingText, value := text[offset:current.start], text[current.start:current.end]
 		result, offset = append(result, precedingText...), current.end
 		if isInString = isJSON && isInString != hasOddQuoteCount(precedingText); isJSON && !isInString &&
-			len(bytes.Trim(value, "0123456789")) == 0 {
+			(len(bytes.Trim(value, "0123456789")) == 0 || bytes.HasSuffix(bytes.TrimSpace(precedingText), []byte(":"))) {
 			result = append(result, `"`+Mask+`"`...)
 		} else {
 			result = m.appendMask(result, value, isIdentifier)

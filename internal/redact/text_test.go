@@ -112,7 +112,7 @@ func TestMaskingIsIdempotent(t *testing.T) {
 func TestInvalidRulesAreRefusedWithoutTheirText(t *testing.T) {
 	for index, rules := range [][]redact.Rule{
 		{{}}, {{Pattern: "(" + card}}, {{Pattern: "(" + card + ")?"}}, {{Pattern: card, Attribute: "a"}},
-		{{Value: card, Luhn: true}}, {{Value: strings.Repeat(card, 100)}}, {{Pattern: "(" + card + "){1000}"}},
+		{{Value: card, Luhn: true}}, {{Value: strings.Repeat(card, 100)}}, {{Pattern: "(" + strings.Repeat(card, 4) + "){1000}"}},
 		{{Value: card + "\xff"}}, make([]redact.Rule, redact.MaxRuleCount+1),
 	} {
 		t.Run(strconv.Itoa(index), func(t *testing.T) {
@@ -121,5 +121,22 @@ func TestInvalidRulesAreRefusedWithoutTheirText(t *testing.T) {
 				t.Errorf("Compile returned %v, expected invalid_argument without the value", err)
 			}
 		})
+	}
+}
+
+func TestValueRuleMasksEscapedSpellings(t *testing.T) {
+	checkMasks(t, compileRules(t, redact.Rule{Value: `José "O'Neil" a\b/😀`}),
+		`«José "O'Neil" a\b/😀»`, `{"q":"«Jos\u00e9 \"O'Neil\" a\\b\/\ud83d\ude00»"}`, `«JOS\\u00C9 \\\"O\u0027Neil\\\" a\\\\b/😀»`,
+		`?q=«Jos%C3%A9+%22O%27Neil%22%20a%5Cb%2F%F0%9F%98%80»`, `Jose "O'Neil" a\b/😀`)
+}
+
+func TestAttributeRuleMasksFieldsOfText(t *testing.T) {
+	masker := compileRules(t, redact.Rule{Attribute: "card.pan"})
+	checkMasks(t, masker, `{"Card_Pan": "«a\"b»","x":1}`, `{"card": {"a":1, "pan":"«x»"}}`, `{"m":"{\"card.pan\":\"«x»\"}"}`,
+		`GET /?card_pan=«41-1»&b=2`, `card.pan="«a b»" card-pan='«c»'`, `discard.pan=1 card.pan: unknown {"pan":"1"} card_pan=""`)
+	for _, value := range []string{"4111", "-1.5", "[1, 2]", `{"a":[{"b":1},2]}`} {
+		if actual := masker.MaskString(`{"card_pan": ` + value + `,"b":2}`); actual != `{"card_pan": "[REDACTED]","b":2}` {
+			t.Errorf("value=%s gives %s, expected a masked string", value, actual)
+		}
 	}
 }

@@ -149,7 +149,8 @@ func (c *checkpointer) needsTrimming(storedSegment *segment.Segment) bool {
 			return oldest+min(storedSegment.Extents[tenant].GetBounds().End/4-oldest/4, dayNanos) < expiredThrough
 		}
 		expiredTimes, oldestBySignal := state.GetExpiredTimes(tenant), storedSegment.OldestBySignal[tenant]
-		if isDue(oldest, state.GetExpiredThrough(tenant)) || oldestBySignal == nil && isDue(oldest, expiredTimes.GetLatest()) {
+		if isInternalTenant(tenant) || isDue(oldest, state.GetExpiredThrough(tenant)) ||
+			oldestBySignal == nil && isDue(oldest, expiredTimes.GetLatest()) {
 			return true
 		}
 		for signal, oldest := range oldestBySignal {

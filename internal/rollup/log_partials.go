@@ -167,6 +167,9 @@ func (s *summarizer) buildMemtablePartials(ctx context.Context, entries model.Lo
 func (s *summarizer) appendPartials(
 	ctx context.Context, partials []tenantPartial, source *block.Block, firstRow, endRow int,
 ) (_ []tenantPartial, err error) {
+	if isInternalTenant(source.Tenant) {
+		return partials, nil
+	}
 	tables := addLogLevels(storedTables, s.catalog.State().GetNewestEpoch())
 	for ; firstRow < endRow && err == nil; firstRow += maxBuildRows {
 		for _, partial := range summary.Build(source, firstRow, min(firstRow+maxBuildRows, endRow), tables) {

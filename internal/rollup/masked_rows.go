@@ -2,6 +2,7 @@ package rollup
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -11,6 +12,10 @@ import (
 
 // An erasure changes stored rows, which no log shows. Each replica therefore turns their cells into gaps when it passes
 // an epoch of such a change, whether it follows the logs, replays its journal or attaches.
+
+// isInternalTenant reports whether tenant has the store's own records. It has no rollups, which nothing would read, and
+// whose templates would keep erased values.
+func isInternalTenant(tenant string) bool { return strings.HasPrefix(tenant, "\x00") }
 
 // getMaskedTimes returns the times of the cells that can depend on the selected rows.
 func getMaskedTimes(rows catalog.Selector) segment.TimeSet {

@@ -34,6 +34,7 @@ func (c *testCluster) ingestErasedName(epochCount int, name string) {
 				c.appendBatch(0, blocktest.Build(testTenants[0], signal, row))
 			}
 		}
+		c.appendBatch(1, blocktest.Build("\x00audit", model.Logs, blocktest.Row{"time": c.nowNanos, "body": "query " + name}))
 		c.ingestInOrder(1)
 	}
 }

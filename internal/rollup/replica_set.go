@@ -79,6 +79,12 @@ func (s *replicaSet) getFloors(tenant string) layerFloors { return s.getReadFloo
 // for each signal, and so outlasts the omittedSignals.
 func (s *replicaSet) getReadFloors(tenant string, omittedSignals signalSet) layerFloors {
 	floors, state := *s.floors.Load(), s.options.Catalog.State()
+	if isInternalTenant(tenant) {
+		for layer := range floors {
+			floors[layer] = summary.ValidTimes.End
+		}
+		return floors
+	}
 	expiredThrough, expiredTimes := state.GetExpiredThrough(tenant), state.GetExpiredTimes(tenant)
 	for layer := range segment.Layer(segment.LayerCount) {
 		table, floor := layer.GetTable(), expiredThrough

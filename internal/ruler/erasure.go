@@ -43,7 +43,7 @@ func (a *alert) maskValues(masker *redact.Masker) {
 				text = strings.ReplaceAll(text, value, maskedValue)
 			}
 		}
-		a.Annotations[name] = masker.MaskString(text)
+		a.Annotations[name] = masker.MaskProse(text)
 	}
 	for index, origin := range a.WaitingFor {
 		a.WaitingFor[index] = masker.MaskString(origin)

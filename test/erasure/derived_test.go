@@ -85,7 +85,7 @@ func TestErasureMasksReportsIncidentsAlertsAndRollups(t *testing.T) {
 	investigation := client.InvestigationRequest{Service: erasedService, Current: client.Window{Start: end.Add(-4 * time.Minute), End: end}}
 	report, err := c.Investigate(t.Context(), investigation)
 	requireSuccess(t, err)
-	incident, err := c.CreateIncident(t.Context(), client.IncidentUpdate{Report: report.ID, Note: "Called " + address, Hold: "1d"})
+	incident, err := c.CreateIncident(t.Context(), client.IncidentUpdate{Report: report.ID, Note: "Called " + address + " about " + token, Hold: "1d"})
 	requireSuccess(t, err)
 	_, err = c.PutRuleFile(t.Context(), "rules", "", []byte(`groups: [{name: g, interval: 1s, rules: [{alert: Declines,
 		expr: declines > 0, annotations: {summary: "{{ $labels.pan }} of {{ $labels.session_token }}"}}]}]`))
