@@ -84,6 +84,7 @@ busy AMD EPYC. Each figure is one run's mean of 3 minutes, less the cores withou
 | First | 2.9, 3.2. A selector of one job listed and translated every host of each part. |
 | Only the selected services' runs | 4.6. The scopes still aliased all resources, so the cache held more than it counted, and the collector took 59%. |
 | With a copy of the scopes | 1.1, 1.3 |
+| With the limits of templates and the corrections, at load averages of 120 to 200 | 1.4, and 1.2 in a run that reached only 3,624 rules a minute. The cost still rose in each minute, to 1.5. |
 
 A rule reads about 1,600 samples, so the arithmetic alone would need under 0.01 cores. Of the last profile, decoding the series index of each part for each
 selector is still 22%, and the goroutines of the groups are 10%.
