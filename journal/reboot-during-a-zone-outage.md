@@ -47,3 +47,11 @@ With nine processes in three zones, such a change of the failed zone stalled 22 
 
 At first, a node that was silent for a moment never became the third witness again. X now releases the suspension and makes a new one. Just adding the node would be unsafe:
 it could release the new suspension while B and C, cut off, still confirm the earlier one to an old disk.
+
+## A node's own pause is no silence of its peers
+
+Two tests of five voters failed together on a starved machine, each after a pause of about 2 s. After a pause, the polls of all peers are overdue, and they return one by one. At
+the moment when two were still missing, a follower suspended those two healthy voters. Its two witnesses then stopped before the release, and the remaining majority elected no leader.
+
+With SIGSTOP for 2 s during the setup, 6 of 400 runs failed, and the dump showed that suspension. A node now starts no suspension within 1.5 s of its own pause: 0 of 400. A wait in the
+tests' setup would have hidden the defect, and was not kept.

@@ -258,7 +258,8 @@ func (c *testCluster) logReplicas() {
 		if host := node.host.Load(); host != nil {
 			lines, err := callOnLoop(c.t.Context(), host, func() (lines string) {
 				for id, replica := range host.replicas {
-					lines += fmt.Sprintf("\ngroup=%d raft=%s rejoin=%+v", id, replica.node.Status(), replica.rejoin)
+					lines += fmt.Sprintf("\ngroup=%d raft=%s suspension=%+v rejoin=%+v", id, replica.node.Status(),
+						replica.store.state.Suspension, replica.rejoin)
 				}
 				return lines
 			})

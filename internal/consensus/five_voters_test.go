@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 )
 
 // startFiveVoters returns a cluster whose five nodes are voters of testGroup, and have the entry "before".
@@ -280,4 +281,20 @@ func TestSuspensionRegainsAZoneWitnessThatWasSilent(t *testing.T) {
 	})
 	zoneWitness.start()
 	survivor.waitForSuspension(c.nodes[3:]...)
+}
+
+func TestAPausedNodeSuspendsVotersOnlyAfterTheirTimeToRespond(t *testing.T) {
+	c := startFiveVoters(t)
+	paused := c.nodes[2]
+	var resumeTime time.Time
+	paused.checkReplica(func(*replica) bool { // It blocks the event loop.
+		stopNodes(c.nodes[3:]...)
+		time.Sleep(2 * voterSilenceTimeout)
+		resumeTime = time.Now()
+		return true
+	})
+	paused.waitForSuspension(c.nodes[:2]...)
+	if delay := time.Since(resumeTime); delay < voterSilenceTimeout {
+		t.Errorf("the suspension followed the pause after delay=%s, expected at least %s", delay, voterSilenceTimeout)
+	}
 }

@@ -74,6 +74,7 @@ type loopState struct {
 	appendedPosition wal.Position
 	flushedPosition  wal.Position // The appendedPosition of the last Flush.
 	tickCount        int
+	pauses           pauseTracker
 	stalledTickCount int
 	schedulerProbe   *schedulerProbe
 	isCopyingForward bool
@@ -149,6 +150,7 @@ func (h *Host) tick() {
 		return
 	}
 	h.tickCount++
+	h.pauses.recordTick(time.Now())
 	if h.logStatus.Durable < h.logStatus.End {
 		h.stalledTickCount++
 	}

@@ -68,6 +68,19 @@ type replicaKey struct {
 	group GroupID
 }
 
+// pauseTracker finds the pauses of this node. After one, the polls of all peers are overdue, and return one by one.
+type pauseTracker struct {
+	lastTickTime time.Time
+	resumeTime   time.Time // Of the first tick, or the first after the last pause.
+}
+
+func (p *pauseTracker) recordTick(now time.Time) {
+	if now.Sub(p.lastTickTime) > voterSilenceTimeout-pollInterval {
+		p.resumeTime = now
+	}
+	p.lastTickTime = now
+}
+
 func (r *replica) isSuspended(node model.NodeID) bool {
 	return r.store.state.Suspension != nil && containsNode(r.store.state.Suspension.Voters, node)
 }
@@ -145,7 +158,7 @@ func (r *replica) suspendSilentVoters() {
 	silent, witnesses := r.partitionVoters()
 	if state.Suspension != nil {
 		silent, witnesses = state.Suspension.Voters, state.Suspension.Witnesses
-	} else if time.Since(h.witness.startTime) < voterSilenceTimeout {
+	} else if time.Since(h.pauses.resumeTime) < voterSilenceTimeout {
 		return
 	}
 	if r.rejoin.reports != nil {
