@@ -153,6 +153,7 @@ func newRestoreCommand(flags *connectionFlags) *cobra.Command {
 						"unless the old cluster got them before the restore point.\n",
 						cmp.Or(gap.Tenant, "all tenants"), gap.Start.Format(time.RFC3339), gap.End.Format(time.RFC3339))
 				}
+				printInterruptedErasures(command, connection)
 			})
 		}),
 	}

@@ -243,6 +243,17 @@ func (f *connectionFlags) printErasure(command *cobra.Command, erasure client.Er
 	})
 }
 
+// printInterruptedErasures follows a restore.
+func printInterruptedErasures(command *cobra.Command, connection *client.Client) {
+	erasures, _ := connection.ListErasures(command.Context()) // The restore has succeeded, and release 0.4.0 has no erasures.
+	for _, erasure := range erasures {
+		if erasure.State == client.ErasureInterrupted {
+			command.Printf("Erasure %s of tenant %q was running at the backup, so its values can be stored. Start it again.\n",
+				erasure.ID, erasure.Tenant)
+		}
+	}
+}
+
 func printErasurePreview(output io.Writer, preview client.ErasurePreview) {
 	fmt.Fprintf(output, "An erasure would mask %d log records, %d spans and %d points, in %d of %d parts (%s scanned).\n",
 		preview.MatchedRows["logs"], preview.MatchedRows["traces"], preview.MatchedRows["metrics"], preview.MatchedParts,

@@ -84,19 +84,21 @@ func TestErasureLeavesNoCopyAndChangesNoSnapshot(t *testing.T) {
 	})
 
 	requireSuccess(t, c.BackUpCatalog(t.Context()))
-	restored := c.restoreCluster()
+	restored := c.restoreCluster(0)
 	restored.checkRetriesAreDuplicates(c.batches)
 	restored.checkRows(c.batches)
 	restored.checkFiles()
 }
 
-func (c *testCluster) restoreCluster() *testCluster {
+func (c *testCluster) restoreCluster(interruptedCount int) *testCluster {
 	for _, node := range c.Nodes {
 		node.Kill()
 	}
 	restored := startCluster(c.t, c.bucket)
-	_, err := restored.RestoreCatalog(c.t.Context(), "")
-	requireSuccess(c.t, err)
+	output, err := restored.runAdmin("", "restore")
+	if requireSuccess(c.t, err); strings.Count(output, "Start it again") != interruptedCount {
+		c.t.Errorf("output=%q, expected interrupted_count=%d", output, interruptedCount)
+	}
 	return restored
 }
 
@@ -145,7 +147,7 @@ func TestRestoreReportsAnInterruptedErasureAndItsRepeatCompletes(t *testing.T) {
 	requireSuccess(t, err)
 	c.waitForState(erasure.ID, client.ErasureAwaitingSnapshots)
 	requireSuccess(t, c.BackUpCatalog(t.Context()))
-	restored := c.restoreCluster()
+	restored := c.restoreCluster(1)
 	if erasures, err := restored.ListErasures(t.Context()); err != nil || len(erasures) != 1 || erasures[0].State != client.ErasureInterrupted {
 		t.Errorf("erasures=%+v and error=%v, expected one that is interrupted", erasures, err)
 	}
