@@ -93,3 +93,19 @@ The 20 s follow the last restore and all its assertions, so they give no check m
 lists no streams without watermarks. That does not show that the two lost clusters had spread any. A copy that asserts it before each loss passed too.
 
 The overlay costs one case: no named gateway of the fault suite now keeps its large batches in one shard beyond its first. `test/promises` on the ordinary program has that.
+
+## `test/upgrade` since 0.4.0
+
+A model that wrote none of them reviewed the changes from 445fe1f5 to 733658bc, and the helpers that they call.
+
+| Change | Finding |
+|---|---|
+| The source edit of the next release matches a shorter text. | No loss. An edit that does not match still fails the test. |
+| The previous release is 0.4.0 instead of 0.3.0. | No loss, by the compatibility policy. The fixtures still cover 0.3.0. |
+| An upgraded node may serve a snapshot of 0.4.0. | Stricter: it must return the same bytes, and each of 11 reads is checked, where the first 410 ended the check. |
+| `checkFixture` expects 410 for `changedReadPattern`. | **Weaker.** That applied to every fixture, so one of 0.5.0 would have had to be refused. It now applies only to that of 0.4.0. |
+| The fixture of 0.4.0 was read under a new snapshot only for coverage. | **Weaker** than those of older releases: its rows were never read under the current rules, or after the finalization. Every fixture now is read under both snapshots. |
+| `devclustertest.Start` fails on a logged panic. | Stricter. |
+
+Added since: after each restart into this release, the roll expects the refusal of eight gated requests, exact counts of Loki pushes, and no effect of a signal's retention.
+One test changed with the product: `TestArchivingChangesNoPlanAndPinsOutrankRetention` expects three manifest files instead of two, one for each signal.

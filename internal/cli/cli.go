@@ -10,10 +10,14 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
+
+// sourceVersion is the release that this source belongs to.
+const sourceVersion = "0.5.0"
 
 // releaseVersion is set by the linker in deploy/build-release.
 var releaseVersion string
@@ -28,8 +32,9 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		root.Version = cmp.Or(releaseVersion, info.Main.Version)
+	root.Version = cmp.Or(releaseVersion, sourceVersion)
+	if info, ok := debug.ReadBuildInfo(); ok && releaseVersion == "" && strings.HasPrefix(info.Main.Version, "v") {
+		root.Version += " (built from " + info.Main.Version + ")"
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")

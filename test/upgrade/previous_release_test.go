@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // previousReleaseCommit is release 0.4.0.
@@ -92,6 +93,7 @@ type mixedCluster struct {
 	store        *client.Client
 	batches      [][]client.Batch // By senderKinds.
 	commitTokens []string
+	pushedCount  int64 // Of the records of pushedService.
 	// pinnedReads has the responses under each snapshot, and issuers the executable of the node that created it.
 	pinnedReads map[string][]read
 	issuers     map[string]string
@@ -203,8 +205,14 @@ func TestPreviousReleaseRollsToThisOneAndBack(t *testing.T) {
 		for index := range c.Nodes {
 			c.runUnderLoad(func() { c.restartNode(index, executable) })
 			c.checkSnapshots(index)
+			if executable == current {
+				c.checkNewFeaturesBeforeFinalization(index)
+			}
 		}
 	}
+	const logRetention = 30 * model.Day
+	c.runUnderLoad(func() { c.shortenLogRetention(logRetention) })
+	c.checkNewFeaturesBeforeFinalization(0)
 	c.runUnderLoad(func() {
 		requireSuccess(t, store.FinalizeUpgrade(t.Context()))
 		c.restartNode(0, current)
@@ -212,6 +220,12 @@ func TestPreviousReleaseRollsToThisOneAndBack(t *testing.T) {
 	})
 	c.checkSnapshots(0)
 	c.checkReinterpretedMetrics()
+	c.waitForLogRetention(0, logRetention)
+	c.runUnderLoad(func() {
+		c.checkNewFeaturesAfterFinalization()
+		time.Sleep(loadTimePerStep)
+	})
+	c.checkSnapshots(0)
 	for id := range c.pinnedReads {
 		requireSuccess(t, store.ReleaseSnapshot(t.Context(), id))
 	}

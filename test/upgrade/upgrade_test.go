@@ -2,7 +2,7 @@
 //
 // Each release adds a fixture, and no fixture is ever rewritten:
 //
-//	go test ./test/upgrade -run TestWriteFixture -release 0.1.0
+//	go test ./test/upgrade -run TestWriteFixture -timeout 30m -release 0.1.0
 //
 // 0.2.0-gateway.tar.gz has only the batches of sendGatewayBatches, which 0.2.0.tar.gz lacks.
 package upgrade_test
@@ -37,7 +37,8 @@ var release = flag.String("release", "", "write testdata/RELEASE.tar.gz")
 const (
 	// configuration puts the years 2001, 2010 and 2026 in the cold, warm and hot tier, and keeps the pin.
 	configuration = `
-tiers: {hot: 100000h, warm: 200000h, retention: 900000h, merge_delay: 1h}
+tiers: {hot: 100000h, warm: 200000h, retention: 900000h, merge_delay: 1h, signal_retention: {logs: 800000h}}
+security: {audit: {enabled: true}}
 snapshots: {lease: 900000h}
 cluster: {flush_interval: 1h}
 object_store_sim: {latency: 0s, tail_latency: 0s, visibility_delay: 0s, error_rate: 0}`
@@ -87,23 +88,29 @@ var snapshotIDPattern = regexp.MustCompile(`(/snapshots/|"snapshot": ?")[0-9a-f]
 // releasesWithOtherRules wrote snapshots that this release must refuse, because it lacks their query rules.
 var releasesWithOtherRules = regexp.MustCompile(`^0\.[123]\.0\b`)
 
-// check expects the stored response, and returns the actual one. If newID is set, the stored snapshot must be refused
-// instead, and the snapshot newID must have the same data.
-func (r read) check(t *testing.T, store *client.Client, newID string) []byte {
-	response, err := r.send(t, store)
-	actual, expected := response, r.Response
-	if newID != "" && snapshotIDPattern.MatchString(r.Path+string(r.Request)) {
-		if !client.HasStatus(err, http.StatusGone) || !strings.Contains(err.Error(), "predates an upgrade") {
-			t.Errorf("%s %s %s returned error=%v, expected status=410", r.Method, r.Path, r.Request, err)
+// releaseWithOtherReads wrote snapshots under which this release must refuse the reads of changedReadPattern.
+var releaseWithOtherReads = regexp.MustCompile(`^0\.4\.0\b`)
+
+// check expects the stored response or, if isRefused, the refusal of the stored snapshot. The snapshot newID must have the
+// same data. It returns the response under newID.
+func (r read) check(t *testing.T, store *client.Client, isRefused bool, newID string) []byte {
+	hasSnapshot := snapshotIDPattern.MatchString(r.Path + string(r.Request))
+	requireResponse := func(actual, expected []byte, err error) {
+		if err != nil || !bytes.Equal(actual, expected) {
+			t.Errorf("%s %s %s returned %.300s and error=%v, expected %.300s", r.Method, r.Path, r.Request, actual, err, expected)
 		}
+	}
+	response, err := r.send(t, store)
+	if !isRefused || !hasSnapshot {
+		requireResponse(response, r.Response, err)
+	} else if !client.HasStatus(err, http.StatusGone) || !strings.Contains(err.Error(), "predates an upgrade") {
+		t.Errorf("%s %s %s returned error=%v, expected status=410", r.Method, r.Path, r.Request, err)
+	}
+	if hasSnapshot {
 		r.Path = snapshotIDPattern.ReplaceAllString(r.Path, "${1}"+newID)
 		r.Request = snapshotIDPattern.ReplaceAll(r.Request, []byte("${1}"+newID))
 		response, err = r.send(t, store)
-		actual, expected = extractData(t, response), extractData(t, expected)
-	}
-	if err != nil || !bytes.Equal(actual, expected) {
-		t.Errorf("%s %s %s returned %.300s and error=%v, expected %.300s",
-			r.Method, r.Path, r.Request, actual, err, expected)
+		requireResponse(extractData(t, response), extractData(t, r.Response), err)
 	}
 	return response
 }
@@ -180,11 +187,9 @@ func checkFixture(t *testing.T, path string) {
 	}
 	checkReads := func(newID string) (responses [][]byte) {
 		for _, storedRead := range expected.Reads {
-			var replacementID string
-			if releasesWithOtherRules.MatchString(filepath.Base(path)) || changedReadPattern.MatchString(storedRead.Path) {
-				replacementID = newID
-			}
-			responses = append(responses, storedRead.check(t, store, replacementID))
+			isRefused := releasesWithOtherRules.MatchString(filepath.Base(path)) ||
+				releaseWithOtherReads.MatchString(filepath.Base(path)) && changedReadPattern.MatchString(storedRead.Path)
+			responses = append(responses, storedRead.check(t, store, isRefused, newID))
 		}
 		return responses
 	}
@@ -231,7 +236,8 @@ func (e *expectations) sendRange(t *testing.T, store *client.Client, year int, s
 	return commitTokens
 }
 
-// TestWriteFixture stores rows in each tier and in the log, a pin and an investigation.
+// TestWriteFixture stores rows in each tier and in the log, a pin, an investigation, and the state of
+// fixture_state_test.go.
 func TestWriteFixture(t *testing.T) {
 	if *release == "" {
 		t.Skip("needs -release")
@@ -240,7 +246,7 @@ func TestWriteFixture(t *testing.T) {
 	directory := t.TempDir()
 	cluster, store := devclustertest.Start(t,
 		devcluster.Options{Directory: directory, NodeCount: 3, ShardCount: 2, BasePort: basePort}, configuration)
-	var expected expectations
+	expected := expectations{Reads: []read{expireOldLogs(t, cluster, store), eraseValue(t, store)}}
 	expected.sendGatewayBatches(t, store)
 	for _, year := range []int{2001, 2010, 2026} {
 		expected.sendRange(t, store, year, fmt.Sprint(year))
@@ -248,6 +254,7 @@ func TestWriteFixture(t *testing.T) {
 	requireSuccess(t, store.Compact(t.Context()))
 	investigation, err := store.Investigate(t.Context(), client.InvestigationRequest{})
 	requireSuccess(t, err)
+	expected.Reads = append(expected.Reads, storeSettingsAndIncident(t, store, investigation.ID)...)
 	snapshot, err := store.CreateSnapshot(t.Context(), expected.sendRange(t, store, 2025, "unflushed")...)
 	requireSuccess(t, err)
 	status, err := store.GetStatus(t.Context())
@@ -256,10 +263,9 @@ func TestWriteFixture(t *testing.T) {
 		t.Fatalf("a tier is empty: %+v, error=%v", status.Tiers, err)
 	}
 
-	expected.Reads = []read{
-		{Method: http.MethodGet, Path: "/api/v1/snapshots/" + snapshot.ID + "/coverage"},
-		{Method: http.MethodGet, Path: "/api/v1/investigations/" + investigation.ID},
-	}
+	expected.Reads = append(expected.Reads,
+		read{Method: http.MethodGet, Path: "/api/v1/snapshots/" + snapshot.ID + "/coverage"},
+		read{Method: http.MethodGet, Path: "/api/v1/investigations/" + investigation.ID})
 	for _, signal := range model.Signals {
 		for path, fields := range map[string]string{
 			"/api/v1/export?format=otlp": "",
