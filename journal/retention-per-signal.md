@@ -47,7 +47,9 @@ The reference is the number of bytes that the merged files lose without the serv
 | 40 simulated services, 2 merges | 0.2% | 2.6% | 0.1% |
 | Five unlike services in one block, split by rows | 765% | 3,342% | 56% |
 | The same with the section `service_bytes` | 7% | 14% | 1.6% |
-| A sample of 800 merges of 200 services, against all parts | 1.5% | 17% | 0.8% |
+| A sample of 800 merges of 200 services, against all parts | 1.5% | 19% | 0.9% |
 
 The simulated fleet hid the second row, because its services have like records. The sample's merges repeat two real ones, so it does not
 measure traffic that changes over months. A service that lived for under 1/512 of the stored bytes' time can be missed.
+
+Drawing the sample from 2 million entries took 8.1 s with a sort, and takes 0.9 s with groups by first service, on a busy machine. The reads of the 1,536 indexes come on top.

@@ -98,3 +98,19 @@ func TestHistoryOfExpiryHasOnlyReadableEpochs(t *testing.T) {
 		t.Errorf("history=%v, expected one value", history)
 	}
 }
+
+func TestRestoreKeepsTheExpiredTimesOfEachSignal(t *testing.T) {
+	source, restored := newFixture(t), newFixture(t)
+	logs := source.importSignalPart(model.Logs, 40*day)
+	source.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{logs.ID}}})
+	source.state.Backups.Point = &RestorePoint{Time: testStartTime}
+	earlier := restored.pin(day)
+	restored.mustApply(Command{Import: &ImportCommand{SourceCluster: 2, Metadata: new(source.state.getBackupMetadata())}})
+	restored.seal(time.Second)
+	if times := restored.pin(day).RetainedFrom; times != (SignalTimes{model.Logs: logs.Times.End}) {
+		t.Errorf("retained_from=%v, expected only the end of the removed logs", times)
+	}
+	if times := restored.state.getRetainedFrom(earlier.Epoch, testTenant); times != (SignalTimes{}) {
+		t.Errorf("an earlier snapshot has retained_from=%v, expected none", times)
+	}
+}

@@ -33,7 +33,7 @@ func (r reader) excludeExpiredTimes(ctx context.Context, windows windowPair) (_ 
 		if retainedFrom > getHistoryLimit(windows.current.Start) || retainedFrom > bounds.Start {
 			expiredSignals = append(expiredSignals, r.snapshot.FormatExpiredRange(signal))
 		}
-		if retainedFrom >= bounds.End {
+		if retainedFrom > bounds.Start {
 			times := model.TimeRange{Start: max(bounds.Start-weekResolution.ageNanos-day, 0), End: bounds.End + hour}
 			request := query.Request{Signal: signal, Fields: []string{"service"}, Order: query.OrderDescending, Limit: 1}
 			if rows, err := r.queryRows(ctx, request, times); err != nil {

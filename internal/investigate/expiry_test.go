@@ -75,3 +75,13 @@ func TestAnalyzeTakesNoExpiryForAChange(t *testing.T) {
 		}
 	}
 }
+
+func TestAnalyzeKeepsTheBaselineOfATenantThatLacksTheExpiredSignal(t *testing.T) {
+	t.Parallel()
+	snapshot, request := getTelemetrySnapshot(), Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(-7000, -6400)}
+	snapshot.RetainedFrom[model.Traces] = convertSeconds(-3600)
+	result, err := newExpiringTelemetry(model.Traces, 3600, -240).newEngine().Analyze(t.Context(), snapshot, request)
+	if err != nil || result.Verdict != report.VerdictCauseFound || result.Baseline != request.Baseline {
+		t.Errorf("result=%+v error=%v, expected a cause and the requested baseline", result, err)
+	}
+}

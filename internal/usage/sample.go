@@ -1,7 +1,7 @@
 package usage
 
 import (
-	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -38,22 +38,20 @@ func drawSample(parts []weightedPart, maxCount int) (sample []weightedPart) {
 	if len(parts) <= maxCount {
 		return parts
 	}
-	slices.SortFunc(parts, func(left, right weightedPart) int {
-		var order int
-		if left.Kind != catalog.Manifest {
-			order = cmp.Compare(left.Segments[0].FirstService, right.Segments[0].FirstService)
-		}
-		return cmp.Or(order, cmp.Compare(left.Times.Start, right.Times.Start), cmp.Compare(left.ID, right.ID))
-	})
+	// A sort of millions of parts would take seconds. Those of one group are already in about the order of their times.
+	byService := map[string][]weightedPart{}
 	var totalWeight, precedingWeight, drawnCount float64
 	for _, entry := range parts {
-		totalWeight += entry.weight
+		service := entry.Segments[0].FirstService
+		byService[service], totalWeight = append(byService[service], entry), totalWeight+entry.weight
 	}
 	distance := totalWeight / float64(maxCount)
-	for _, entry := range parts {
-		precedingWeight += entry.weight
-		if count := math.Round(precedingWeight / distance); count > drawnCount {
-			sample, drawnCount = append(sample, weightedPart{entry.Part, (count - drawnCount) * distance}), count
+	for _, service := range slices.Sorted(maps.Keys(byService)) {
+		for _, entry := range byService[service] {
+			precedingWeight += entry.weight
+			if count := math.Round(precedingWeight / distance); count > drawnCount {
+				sample, drawnCount = append(sample, weightedPart{entry.Part, (count - drawnCount) * distance}), count
+			}
 		}
 	}
 	return sample

@@ -41,7 +41,8 @@ func newRouter(controller *admission.Controller, blocks ...*block.Block) *api.Ro
 				return catalog.Snapshot{}, model.Errorf(model.CodeGone, "expired")
 			}
 			delay, _ := time.ParseDuration(id)
-			return catalog.Snapshot{ID: id, Tenant: tenant, Delay: delay, Epoch: &catalog.Epoch{
+			retainedFrom := map[string]catalog.SignalTimes{"shortened": {model.Metrics: 100e9}}[id]
+			return catalog.Snapshot{ID: id, Tenant: tenant, Delay: delay, RetainedFrom: retainedFrom, Epoch: &catalog.Epoch{
 				SealedAt: 140e9, OldestUnflushed: []int64{0},
 			}}, nil
 		}})
@@ -374,6 +375,17 @@ func TestHeldEpochIsReported(t *testing.T) {
 			if header != testCase.expectedHeader || warning != testCase.expectedWarning {
 				t.Errorf("path=%s: header=%q warning=%q, expected %+v", path, header, warning, testCase)
 			}
+		}
+	}
+}
+
+func TestExpiryIsReportedIfASelectorReachesIt(t *testing.T) {
+	router := newExampleRouter()
+	for text, isExpired := range map[string]bool{"rate(up[30s])": false, "rate(up[50s])": true, "rate(up[30s] offset 20s)": true, "1": false} {
+		recorder := sendRequest(router, "query", "snapshot", "shortened", "query", text)
+		if strings.Contains(recorder.Body.String(), `"warnings":["The metrics before 1970-01-01T00:01:40Z have expired."]`) != isExpired ||
+			recorder.Header().Get("X-Expired-Before") != "metrics=1970-01-01T00:01:40Z" {
+			t.Errorf("query=%s has header=%v and body=%s, expected is_expired=%t", text, recorder.Header(), recorder.Body, isExpired)
 		}
 	}
 }
