@@ -33,6 +33,8 @@ A masked part is scanned once more, which verifies it. That needs idempotent mas
 - Only the service, host and `service.instance.id` of rows counted as names. A stream table also has sessions, namespaces, environments, pods, containers and lifecycle
   facts, so `complete` could be false. Each node now also searches its stream tables.
 - The progress was committed after each batch of parts, so it showed 0 B for most of a scan of 900 MiB.
+- The coordinator kept in memory from when on reservations and garbage no longer matter. Under continuous kills, each new one waited for newer copies, and an
+  erasure had not ended after 11 minutes. The catalog now has both times.
 - A flush without any copy was awaited for ever.
 - `--cards` matched 208 of 54 million records of a fleet without cards: digits inside hexadecimal IDs. The finder now skips most of those.
 

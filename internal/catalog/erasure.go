@@ -41,7 +41,7 @@ type Erasure struct {
 	StartedAt        int64  // Unix nanoseconds.
 	EndedAt          int64  `cbor:",omitempty"`
 
-	// Step rises with each phase and each ErasureScan, so that the command of an outdated coordinator fails.
+	// Step rises with each fence and each EndsStep, so that the command of an outdated coordinator fails.
 	Step uint32
 	Scan ErasureScan `cbor:",omitzero"`
 
@@ -56,6 +56,9 @@ type Erasure struct {
 	BarrierEpoch model.EpochNumber `cbor:",omitempty"`
 	// MaskedEpoch is set in DeletingCopies. A part that has ended later has no unmasked row.
 	MaskedEpoch model.EpochNumber `cbor:",omitempty"`
+	// PartsDeletedAt and WritesEndedAt are the lease times at which the first two steps of DeletingCopies have ended: no such
+	// part has remained, and then no reservation from before that. A new coordinator thus waits for no later copies.
+	PartsDeletedAt, WritesEndedAt time.Duration `cbor:",omitempty"`
 }
 
 // ErasureCounts is the work of an Erasure.
@@ -249,6 +252,7 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 
 func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
 	erasure.Phase, erasure.Step, erasure.Scan, erasure.Wait = phase, erasure.Step+1, ErasureScan{}, ""
+	erasure.PartsDeletedAt, erasure.WritesEndedAt = 0, 0
 	if !erasure.IsRunning() {
 		erasure.SealedRules, erasure.SealedValues, erasure.EndedAt = nil, nil, c.getImportTime()
 	}
@@ -270,12 +274,25 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 		}
 	case ErasingDerived:
 		erasure.MaskedEpoch = c.getNextEpochNumber()
+	case DeletingCopies:
+		if erasure.WritesEndedAt == 0 {
+			erasure.endDeletionStep(max(c.LeaseTime, 1))
+			return
+		}
 	}
 	if scan := erasure.Scan; scan.LacksNodes {
 		erasure.Step, erasure.Scan = erasure.Step+1, ErasureScan{LacksNodes: true, NextPart: scan.FencePart, NextManifest: scan.FencePart}
 		return
 	}
 	c.setErasurePhase(erasure, erasure.Phase+1)
+}
+
+func (e *Erasure) endDeletionStep(leaseTime time.Duration) {
+	if e.Step, e.Wait = e.Step+1, ""; e.PartsDeletedAt == 0 {
+		e.PartsDeletedAt = leaseTime
+	} else {
+		e.WritesEndedAt = leaseTime
+	}
 }
 
 func (c *contents) maskPart(erasure *Erasure, command *MaskCommand) error {

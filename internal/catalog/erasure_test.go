@@ -207,3 +207,21 @@ func TestFlushWithoutACopyIsReportedInsteadOfAwaited(t *testing.T) {
 		t.Errorf("pending=%+v and erasure=%+v, expected no pending part and a lost one", pending, f.getErasure())
 	}
 }
+
+func TestDeletionKeepsItsTimesForTheNextCoordinator(t *testing.T) {
+	f := newFixture(t)
+	f.beginErasure()
+	for f.getErasure().Phase != DeletingCopies {
+		f.updateErasure(ErasureCommand{EndsStep: true})
+	}
+	for range 2 {
+		f.seal(time.Second)
+		f.updateErasure(ErasureCommand{EndsStep: true})
+	}
+	if erasure := f.getErasure(); erasure.PartsDeletedAt != time.Second || erasure.WritesEndedAt != 2*time.Second || !erasure.IsRunning() {
+		t.Fatalf("erasure=%+v, expected one that runs, with the lease times of both steps", erasure)
+	}
+	if f.updateErasure(ErasureCommand{EndsStep: true}); f.getErasure().Phase != ErasureComplete {
+		t.Errorf("phase=%d, expected %d", f.getErasure().Phase, ErasureComplete)
+	}
+}

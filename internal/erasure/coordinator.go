@@ -26,13 +26,11 @@ const (
 // step is the coordinator's state of one catalog.Erasure.Step. A new coordinator starts without any.
 type step struct {
 	*Service
-	erasure       catalog.Erasure
-	finishedNodes map[model.NodeID]bool
-	scan          scanState
-	// partsDeletedAt and writesEndedAt are the lease times at which checkDeletion first passed those conditions.
-	partsDeletedAt, writesEndedAt time.Duration
-	bucketPurgedAt                time.Time // Of the last call of Options.PurgeBucket, which returned bucketError.
-	bucketError                   error
+	erasure        catalog.Erasure
+	finishedNodes  map[model.NodeID]bool
+	scan           scanState
+	bucketPurgedAt time.Time // Of the last call of Options.PurgeBucket, which returned bucketError.
+	bucketError    error
 }
 
 // coordinate advances an erasure until it or ctx ends.
@@ -146,17 +144,11 @@ func (s *step) checkSnapshots() error {
 
 // checkDeletion follows each copy from its part, or from its reservation, through the garbage list.
 func (s *step) checkDeletion(ctx context.Context) error {
-	if s.partsDeletedAt == 0 {
-		if err := s.checkReplacedParts(); err != nil {
-			return err
-		}
-		s.partsDeletedAt = s.state.GetLeaseTime()
+	if s.erasure.PartsDeletedAt == 0 {
+		return s.checkReplacedParts()
 	}
-	if s.writesEndedAt == 0 {
-		if err := s.checkWrites(ctx); err != nil {
-			return err
-		}
-		s.writesEndedAt = s.state.GetLeaseTime()
+	if s.erasure.WritesEndedAt == 0 {
+		return s.checkWrites(ctx)
 	}
 	if err := s.checkGarbage(); err != nil {
 		return err
@@ -185,14 +177,14 @@ func (s *step) checkReplacedParts() error {
 }
 
 func (s *step) checkWrites(ctx context.Context) error {
-	staleCopies := s.state.ListReservations(min(s.partsDeletedAt, s.state.GetLeaseTime()-staleReservationAge))
+	staleCopies := s.state.ListReservations(min(s.erasure.PartsDeletedAt, s.state.GetLeaseTime()-staleReservationAge))
 	if len(staleCopies) > 0 {
 		if err := s.options.Catalog.AbandonCopies(ctx, staleCopies); err != nil {
 			return err
 		}
 	}
-	if len(s.state.ListReservations(s.partsDeletedAt)) > 0 {
-		return errors.New("the writes of files and objects that are in flight")
+	if len(s.state.ListReservations(s.erasure.PartsDeletedAt)) > 0 {
+		return fmt.Errorf("the writes of files and objects that are in flight, for up to %s", staleReservationAge)
 	}
 	return nil
 }
@@ -200,7 +192,7 @@ func (s *step) checkWrites(ctx context.Context) error {
 func (s *step) checkGarbage() (err error) {
 	for _, garbage := range s.state.ListGarbage() {
 		switch node := s.state.GetNode(garbage.Node); {
-		case garbage.ObsoleteAt > s.writesEndedAt:
+		case garbage.ObsoleteAt > s.erasure.WritesEndedAt:
 		case node != nil && !node.Up:
 			return describeFailures(map[string]error{node.Name: errNodeDown})
 		case garbage.IsObject():
