@@ -79,14 +79,15 @@ func (t *Timeline) Scan(series Series, test Test) Shift {
 // otherwise none. Cells dilute a healthy time that fills only half of them, so a shift of one margin needs no evidence
 // beyond its noise.
 func (s *scanner) scanFromBestBaseline() Shift {
-	const minZ, evidence = 3, 3 * MinEvidence // That also pays for a search among hundreds of series.
+	// minBestZ pays for the search of that part, and evidence for that of the series among hundreds.
+	const minZ, minBestZ, evidence = 3, 4, 3 * MinEvidence
 	baseline := Interval{End: s.CurrentStart}
 	total := s.original.Sum(baseline)
 	best := findMaxExcess(s.original, s.test.invert(), baseline,
 		total.GetLevel()-float64(s.test.getSign()*driftShare*s.test.getMargin(total.GetLevel())))
 	during := s.original.Sum(best)
 	if rest := total.subtract(during); best.IsEmpty() || s.test.ComputeEffect(during.GetLevel(), rest.GetLevel()) < minEffect ||
-		!s.test.hasZ(during, rest, minZ) {
+		!s.test.hasZ(during, rest, minBestZ) {
 		return Shift{}
 	}
 	s.original = slices.Clone(s.original)
