@@ -41,6 +41,7 @@ Now the scan itself also compares each series with the best part of the superset
 
 A cell dilutes a healthy time, so no cell may be longer than the baseline. A baseline under 5 minutes gets a superset of 25 cells of a minute, and one under a minute no index.
 Cells of a minute for every hour would have made one timeline, but five times the reads of cold rollups.
+The search finds chance dips too: of 300 healthy services of the load generator, 24 were screened again for a baseline of 3 minutes. With a z-score of 4 for the dip, 7 are, against 1 without the search.
 
 ## One attribute value in a service and its callee
 
@@ -68,3 +69,9 @@ On the fresh seeds 41 to 80, the first version took 11 of 80 to 8. The price was
 single hosts in metrics or logs, so only the attributes of spans now count as corroboration. Spans that are five times as slow are no drift either: a baseline of 2 minutes
 bounds their evidence below the threshold. [Accuracy](../docs/accuracy.md) has the result on further seeds. **The target of 2% is missed.**
 The rest are unstated changes of sampling, and nearly idle services whose baseline has only health checks.
+
+## Found, and not fixed
+
+- A gauge such as `requests_per_second` without a unit is no health metric, so no loss shows in it: 6 of 6 such cases said `no_anomaly`. The class selects what the rollups store,
+  so a new word needs a cluster version, and a rebuild of old cells.
+- `release_drops_calls` is right in 2 of 16 fresh cases. The callee's silence is found, but it is not joined with the caller's release.
