@@ -34,7 +34,7 @@ A masked part is scanned once more, which verifies it. That needs idempotent mas
   facts, so `complete` could be false. Each node now also searches its stream tables.
 - The progress was committed after each batch of parts, so it showed 0 B for most of a scan of 900 MiB.
 - The coordinator kept in memory from when on reservations and garbage no longer matter. Under continuous kills, each new one waited for newer copies, and an
-  erasure had not ended after 11 minutes. The catalog now has both times.
+  erasure had not ended after 11 minutes. The catalog now has both times. With a kill every 35 s, one then took 5 minutes.
 - A flush without any copy was awaited for ever.
 - `--cards` matched 208 of 54 million records of a fleet without cards: digits inside hexadecimal IDs. The finder now skips most of those.
 
