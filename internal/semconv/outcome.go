@@ -17,15 +17,11 @@ var StatusNames = []string{"unset", "ok", "error"}
 
 // ParseStatusCode parses a name such as "error", "Error" or "STATUS_CODE_ERROR", or its number.
 func ParseStatusCode(text string) (int64, bool) {
-	return parseEnumeration(text, "status_code_", StatusNames)
-}
-
-func parseEnumeration(text, prefix string, names []string) (int64, bool) {
-	text = strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), prefix)
-	if len(text) == 1 && int(text[0]-'0') < len(names) {
+	text = strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "status_code_")
+	if len(text) == 1 && int(text[0]-'0') < len(StatusNames) {
 		return int64(text[0] - '0'), true
 	}
-	index := slices.Index(names, text)
+	index := slices.Index(StatusNames, text)
 	return int64(max(index, 0)), index >= 0
 }
 

@@ -22,11 +22,6 @@ const (
 // SpanKindNames is indexed by SpanKind.
 var SpanKindNames = []string{"unspecified", "internal", "server", "client", "producer", "consumer"}
 
-// ParseSpanKind parses a name such as "server", "Server" or "SPAN_KIND_SERVER", or its number.
-func ParseSpanKind(text string) (int64, bool) {
-	return parseEnumeration(text, "span_kind_", SpanKindNames)
-}
-
 // SpanField is a property of a span that versions of the conventions store under different keys.
 type SpanField uint8
 

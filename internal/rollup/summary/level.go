@@ -28,6 +28,3 @@ func GetLevel(durationNanos int64) int {
 	leadingZeros := bits.LeadingZeros64(micros)
 	return (63-leadingZeros)*LevelsPerOctave + int(mantissaLevels[uint8(micros<<leadingZeros>>55)])
 }
-
-// GetLevelNanos returns the duration at a fractional level.
-func GetLevelNanos(level float64) float64 { return 1000 * math.Exp2(level/LevelsPerOctave) }
