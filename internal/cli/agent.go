@@ -32,7 +32,7 @@ func newAgentCommand() *cobra.Command {
 	var logging logFlags
 	command := &cobra.Command{
 		Use:   "agent",
-		Short: "Receive OTLP on a host, spool it to disk and deliver it with watermarks",
+		Short: "Receive OTLP and Loki pushes on a host, spool them and deliver them with watermarks",
 		Example: "  epochstore agent --data-dir /var/lib/epochstore-agent --url " +
 			"https://node-1:4318,https://node-2:4318 --api-key-file key",
 		Args: cobra.NoArgs,

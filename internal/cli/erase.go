@@ -36,11 +36,11 @@ func (f *eraseFlags) register(command *cobra.Command) {
 	flags.BoolVar(&f.findsCards, "cards", false, "mask payment card numbers")
 	flags.StringArrayVar(&f.patterns, "pattern", nil, "RE2 expression whose matches to mask (repeatable)")
 	flags.BoolVar(&f.needsLuhn, "luhn", false, "mask only the matches of --pattern that pass the Luhn check")
-	flags.StringArrayVar(&f.attributes, "attribute", nil, "key of an attribute whose values to mask (repeatable)")
+	flags.StringSliceVar(&f.attributes, "attribute", nil, "keys of the attributes whose values to mask")
 	flags.Var(&timeFlag{target: &f.request.Start}, "start", "oldest record time, such as -24h (default: unbounded)")
 	flags.Var(&timeFlag{target: &f.request.End}, "end", "record time at which to stop (default: unbounded)")
 	flags.StringSliceVar(&f.request.Signals, "signal", nil, "any of metrics, traces, logs (default: all)")
-	flags.StringArrayVar(&f.request.Services, "service", nil, "service whose records to mask (repeatable; default: all)")
+	flags.StringSliceVar(&f.request.Services, "service", nil, "services whose records to mask (default: all)")
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "count the matching rows, and change nothing")
 	flags.BoolVar(&f.request.RevokeSnapshots, "revoke-snapshots", false,
 		"end the snapshots that have unmasked rows, also those of incidents, instead of waiting for them")
@@ -49,6 +49,9 @@ func (f *eraseFlags) register(command *cobra.Command) {
 
 func (f *eraseFlags) buildRequest(standardInput io.Reader) (client.ErasureRequest, error) {
 	request := f.request
+	for index, service := range request.Services {
+		request.Services[index] = strings.TrimSpace(service)
+	}
 	if f.findsCards || f.needsLuhn && len(f.patterns) == 0 {
 		request.Rules = append(request.Rules, client.ErasureRule{Luhn: true})
 	}
@@ -56,7 +59,7 @@ func (f *eraseFlags) buildRequest(standardInput io.Reader) (client.ErasureReques
 		request.Rules = append(request.Rules, client.ErasureRule{Pattern: pattern, Luhn: f.needsLuhn})
 	}
 	for _, key := range f.attributes {
-		request.Rules = append(request.Rules, client.ErasureRule{Attribute: key})
+		request.Rules = append(request.Rules, client.ErasureRule{Attribute: strings.TrimSpace(key)})
 	}
 	values, err := readValues(f.valueFile, standardInput)
 	for _, value := range values {
