@@ -1,6 +1,7 @@
 package textform
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -78,9 +79,12 @@ func PrintInvestigation(output io.Writer, result client.Investigation) {
 	}
 	for _, coverage := range result.Coverage {
 		if !coverage.Complete {
-			incomplete = append(incomplete, fmt.Sprintf("%s of %s: covered through %s; lagging: %s",
-				coverage.Signal, coverage.Service, FormatTime(coverage.CoveredThrough),
-				strings.Join(AbbreviateList(coverage.LaggingSources), ", ")))
+			status := cmp.Or(coverage.Status, "lagging") // Stored results of early releases have no status.
+			if len(coverage.LaggingSources) > 0 {
+				status += ": " + strings.Join(AbbreviateList(coverage.LaggingSources), ", ")
+			}
+			incomplete = append(incomplete, fmt.Sprintf("%s of %s: covered through %s; %s",
+				coverage.Signal, coverage.Service, FormatTime(coverage.CoveredThrough), status))
 		}
 	}
 	printSection("Observations", observations)

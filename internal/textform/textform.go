@@ -50,6 +50,9 @@ func EscapeControlCharacters(text string) string {
 // FormatTime returns value in UTC, to the second.
 func FormatTime(value time.Time) string { return value.UTC().Format(time.RFC3339) }
 
+// placeholderWatermarkYear is the year of the earliest valid watermark, which an agent sends until it has a real one.
+const placeholderWatermarkYear = 1973
+
 // DescribeMissingRecords returns a warning for the coverage of a read, or "".
 func DescribeMissingRecords(status string, coveredThrough time.Time) string {
 	if status == "expired" {
@@ -57,6 +60,9 @@ func DescribeMissingRecords(status string, coveredThrough time.Time) string {
 	}
 	if status != "lagging" && status != "unaccounted" && status != "lost" {
 		return ""
+	}
+	if coveredThrough.UTC().Year() <= placeholderWatermarkYear {
+		return "Records of any time can be missing."
 	}
 	return fmt.Sprintf("Records after %s can be missing.", FormatTime(coveredThrough))
 }
