@@ -29,6 +29,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 
 ## Adoption
 
+- [Redaction, and the erasure of derived data](redaction.md)
 - [Loki's push API](loki-push.md)
 - [The Helm chart](kubernetes.md)
 
