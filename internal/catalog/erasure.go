@@ -359,10 +359,10 @@ func (c *contents) restartErasures() {
 	}
 }
 
-// listInterruptedErasures returns what a backup records of the erasures whose values its parts can have.
+// listInterruptedErasures returns what a backup records of the erasures whose values the bucket can have.
 func (s *scalars) listInterruptedErasures() (erasures []Erasure) {
 	for _, erasure := range s.Erasures {
-		if erasure.Phase < DeletingCopies || erasure.Phase == ErasureInterrupted {
+		if erasure.IsRunning() || erasure.Phase == ErasureInterrupted {
 			erasures = append(erasures, Erasure{
 				ID: erasure.ID, Selector: erasure.Selector, Phase: ErasureInterrupted, StartedAt: erasure.StartedAt,
 			})

@@ -221,6 +221,9 @@ func TestDeletionKeepsItsTimesForTheNextCoordinator(t *testing.T) {
 	if erasure := f.getErasure(); erasure.PartsDeletedAt != time.Second || erasure.WritesEndedAt != 2*time.Second || !erasure.IsRunning() {
 		t.Fatalf("erasure=%+v, expected one that runs, with the lease times of both steps", erasure)
 	}
+	if erasures := f.state.listInterruptedErasures(); len(erasures) != 1 {
+		t.Errorf("a backup has erasures=%+v, expected the one whose replaced objects remain", erasures)
+	}
 	if f.updateErasure(ErasureCommand{EndsStep: true}); f.getErasure().Phase != ErasureComplete {
 		t.Errorf("phase=%d, expected %d", f.getErasure().Phase, ErasureComplete)
 	}
