@@ -72,7 +72,7 @@ func buildCorpus(
 	return c, errors.Join(err, compressors.Wait())
 }
 
-// readCorpus reads <directory>/<signal>.otlp, whose format docs/benchmarks.md describes.
+// readCorpus reads <directory>/<signal>.otlp, whose format the package comment describes.
 func readCorpus(directory string, signal model.Signal) (*corpus, error) {
 	file, err := os.Open(filepath.Join(directory, signal.String()+".otlp"))
 	if err != nil {

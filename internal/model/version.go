@@ -2,7 +2,7 @@ package model
 
 // ClusterVersion numbers a set of RPC messages, catalog commands, stored formats and query rules. The catalog
 // replicates the version that a cluster uses, and each epoch records the version at its seal. Code that differs from
-// the previous release runs only if that version is at least its own. See docs/compatibility.md.
+// the previous release runs only if that version is at least its own. See CONTRIBUTING.md.
 type ClusterVersion uint32
 
 // The versions of releases 0.3.0 to 0.5.0. Earlier releases have lower values.

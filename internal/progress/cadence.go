@@ -85,15 +85,12 @@ func (p *Progress) GetMaxPauseAtRecentRate() time.Duration {
 }
 
 // GetContinuousDuration returns the time before NewestTime in which every slot has a record. It is at most
-// MaxContinuousDuration.
+// slotCount slots.
 func (p *Progress) GetContinuousDuration() time.Duration {
 	return time.Duration(bits.TrailingZeros64(^p.slots)) * slotDuration
 }
 
-// MaxContinuousDuration is the time before NewestTime for which a Progress knows which slots have records.
-const MaxContinuousDuration = slotCount * slotDuration
-
-// GetLongestInterval returns the longest time between two records within MaxContinuousDuration, in whole slots and at
+// GetLongestInterval returns the longest time between two records of the last slotCount slots, in whole slots and at
 // least one.
 func (p *Progress) GetLongestInterval() time.Duration {
 	return p.GetLongestIntervalThrough(p.NewestTime)

@@ -1,5 +1,5 @@
 // Package tierrace checks on real processes that pinned reads do not change while parts are rewritten, moved and
-// deleted, and that pins neither fill the disks nor keep space after their lease. docs/tiers.md has the commands.
+// deleted, and that pins neither fill the disks nor keep space after their lease.
 package tierrace
 
 import (

@@ -11,7 +11,7 @@ import (
 )
 
 // nextReleaseEdits turns the source into a release with the next cluster version, in the way that
-// docs/compatibility.md prescribes. Each edit is a text that occurs once in the file, and its replacement.
+// CONTRIBUTING.md prescribes. Each edit is a text that occurs once in the file, and its replacement.
 var nextReleaseEdits = map[string][][2]string{
 	"model/version.go": {{"MaxClusterVersion = ", "MaxClusterVersion = 1 + "}},
 
