@@ -3,14 +3,18 @@ package cli
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/textform"
 )
+
+const adminKeyRequirement = apiKeyVariable + " must hold an admin key or token"
 
 func registerClusterFlags(command *cobra.Command, options *devcluster.Options) {
 	flags := command.Flags()
@@ -37,7 +41,7 @@ func newDevCommand() *cobra.Command {
 		Long: "Run a local cluster until SIGINT or SIGTERM. It writes cluster.json in the data directory once " +
 			"the cluster\n" +
 			"accepts writes, and resumes when run again on the same directory.\n" +
-			"If the configuration has a keys file, " + apiKeyVariable + " must hold an admin key.",
+			"If the configuration has a keys file or oidc, " + adminKeyRequirement + ".",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx := command.Context()
@@ -46,6 +50,9 @@ func newDevCommand() *cobra.Command {
 				options.BasePort = devcluster.DefaultBasePort
 			}
 			cluster, err := devcluster.Start(ctx, options)
+			if client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden) {
+				return fmt.Errorf("%s: %w", adminKeyRequirement, err)
+			}
 			if err != nil {
 				return ignoreAfterInterrupt(ctx, err)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -41,6 +43,21 @@ func waitForDescription(t *testing.T, directory string, previousPID int) (cluste
 		return err
 	})
 	return cluster
+}
+
+func TestDevWithoutAdminKeyNamesTheVariable(t *testing.T) {
+	keysFile, configFile := filepath.Join(t.TempDir(), "keys.yaml"), filepath.Join(t.TempDir(), "config.yaml")
+	readKey := strings.TrimSpace(runCommand(t, "admin", "create-key", "--keys-file", keysFile, "--scopes", "read"))
+	requireNoError(t, os.WriteFile(configFile, fmt.Appendf(nil, "security: {keys_file: %q}", keysFile), 0o600))
+	for _, key := range []string{"", readKey} {
+		t.Setenv("EPOCHSTORE_API_KEY", key)
+		output, err := exec.CommandContext(t.Context(), devclustertest.GetExecutable(), "dev", "--data-dir", t.TempDir(),
+			"--nodes", "3", "--base-port", strconv.Itoa(reserveBasePort(t)), "--config", configFile).CombinedOutput()
+		if err == nil {
+			t.Fatalf("dev has succeeded with key=%q", key)
+		}
+		requireSubstrings(t, string(output), "EPOCHSTORE_API_KEY must hold an admin key or token")
+	}
 }
 
 func TestDevServesCommandsAndResumes(t *testing.T) {
