@@ -175,3 +175,17 @@ func TestAWeakLossOfRequestsIsStated(t *testing.T) {
 		t.Errorf("summary=%q gaps=%q, expected no cause and a gap about the loss", result.Summary, result.Gaps)
 	}
 }
+
+func TestNoReleaseIsRuledOutWithoutABaseline(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-900, 0, 3) {
+		hop := data.drawHop("payments", 2, selectValue(seconds > -300, 0.2, 0))
+		hop.version = selectValue(seconds > -300, "v2", "v1")
+		data.addRequest(seconds, hop)
+	}
+	result := data.analyze(t, Request{Current: newTestWindow(-900, 0), BaselineOffset: "1w"})
+	if checkInconclusive(t, result); len(result.RuledOut) > 0 {
+		t.Errorf("ruled_out=%v, expected nothing", result.RuledOut)
+	}
+}

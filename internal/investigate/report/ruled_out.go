@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // listRuledOut returns the recent releases that are measured to be harmless, and the services that only inherit the
@@ -48,7 +49,7 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 			switch {
 			case rollout.Times.End <= a.Baseline.Start || isBlamed(causes[name], rollout):
 			case causes[name] == nil && onsets[name] != 0 && !hasServedBefore(rollout, onsets[name]),
-				isUndecided || rollout.End <= a.Current.Start || !isCleared(diagnoses, name, rollout):
+				isUndecided || !hasComparableWindows(service) || rollout.End <= a.Current.Start || !isCleared(diagnoses, name, rollout):
 				undecidedReleases = append(undecidedReleases, newRolloutEvent(name, rollout))
 			default:
 				ruledOut = append(ruledOut, RuledOut{
@@ -62,6 +63,19 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 	}
 	ruledOut = append(ruledOut, inheritingServices...)
 	return ruledOut[:min(len(ruledOut), maxListLength)], undecidedReleases
+}
+
+// hasComparableWindows reports whether service has a signal in both windows, and a baseline for any spans or metrics.
+func hasComparableWindows(service *detect.Findings) bool {
+	hasBoth := false
+	for _, signal := range model.Signals {
+		hasCurrent, hasBaseline := service.CurrentRecords[signal] > 0, service.HasBaseline(signal)
+		if hasCurrent && !hasBaseline && signal != model.Logs {
+			return false
+		}
+		hasBoth = hasBoth || hasCurrent && hasBaseline
+	}
+	return hasBoth
 }
 
 // hasServedBefore reports whether rollout had spread before degradation began at onsetNanos. Otherwise its calls can cause the
