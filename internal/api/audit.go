@@ -86,6 +86,9 @@ func (r *Router) serveAudited(
 	}
 	a := r.newAuditedRequest(request, principal, secret)
 	a.ResponseWriter, a.hasText = writer, scope == ScopeRead || r.hasAuditedText
+	if scope == ScopeAdmin { // The principal's own tenant is not what such a request acts on.
+		a.record.Tenant = request.PathValue("tenant")
+	}
 	request = request.WithContext(context.WithValue(request.Context(), auditedRequestKey{}, a))
 	if a.hasText && request.ContentLength != 0 {
 		request.Body = struct {
@@ -114,6 +117,14 @@ func SetAuditedSnapshot(request *http.Request, id string) {
 	}
 }
 
+// SetAuditedTenant names the tenant on which an administrative request acts, unless its path has the wildcard {tenant}.
+// Only the handler's goroutine may call it.
+func SetAuditedTenant(request *http.Request, tenant string) {
+	if a, isAudited := request.Context().Value(auditedRequestKey{}).(*auditedRequest); isAudited {
+		a.record.Tenant = tenant
+	}
+}
+
 // bodyRecorder keeps the start of the request's body.
 type bodyRecorder auditedRequest
 
@@ -136,7 +147,10 @@ func decodeParameters(form string) string {
 func (a *auditedRequest) appendRecord(outcome string, err error) {
 	record := a.record
 	record.Outcome, record.ResponseBytes = outcome, a.responseBytes.Load()
-	record.DurationMillis, record.URL = time.Since(a.startedAt).Milliseconds(), a.request.URL.Path
+	record.DurationMillis = time.Since(a.startedAt).Milliseconds()
+	if a.hasText || err == nil && outcome == client.AuditCompleted { // A mistaken ID can be the value of an erasure.
+		record.URL = a.request.URL.Path
+	}
 	if record.Snapshot = a.Header().Get(SnapshotHeader); record.Snapshot == "" && a.snapshot.Load() != nil {
 		record.Snapshot = *a.snapshot.Load()
 	}

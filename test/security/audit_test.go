@@ -62,6 +62,8 @@ func TestAuditRecordsWhoDidWhat(t *testing.T) {
 			c.send(call{method: method, path: "/api/v1/admin/" + path, key: key, body: `{"` + erasedValue + `": 1}`})
 		}
 	}
+	c.expectStatus(call{method: http.MethodPost, path: "/api/v1/admin/erasures/" + erasedValue + "/cancel", key: c.ownerKey}, http.StatusNotFound)
+	c.postJSON("/api/v1/admin/erasures/preview", `{"tenant": "other", "rules": [{"value": "`+erasedValue+`"}]}`)
 	c.expectRefusal(call{method: http.MethodPost, path: grpcPathPrefix + "proto.collector.logs.v1.LogsService/Export", key: "wrong-secret"},
 		http.StatusUnauthorized)
 	c.expectStatus(call{method: http.MethodPost, path: "/ui/sign-in/finish", body: `{"state": "forged"}`,
@@ -96,7 +98,9 @@ func TestAuditRecordsWhoDidWhat(t *testing.T) {
 			t.Errorf("request=%+v has record=%+v, expected status=%d", request, record, expectedStatus)
 		}
 	}
-	c.waitForAuditRecord(client.AuditRequest{Route: "retire", Search: "host-7"})
+	c.waitForAuditRecord(client.AuditRequest{Tenant: ownerTenant, Route: "retire", Search: "host-7"})
+	c.waitForAuditRecord(client.AuditRequest{Tenant: otherTenant, Route: "redaction"})
+	c.waitForAuditRecord(client.AuditRequest{Tenant: otherTenant, Route: "erasures/preview", Search: "/preview"})
 
 	t.Setenv("EPOCHSTORE_API_KEY", c.ownerKey)
 	end := time.Now().Format(time.RFC3339Nano)

@@ -33,7 +33,8 @@ type handlers struct {
 
 // Register adds the endpoints to router.
 func Register(router *api.Router, dependencies Dependencies) {
-	h, audited := handlers{dependencies, router}, router.WithAuditedText()
+	h := handlers{dependencies, router}
+	router = router.WithAuditedText()
 	router.Handle("POST /api/v1/snapshots", api.ScopeRead, api.WriteError, h.createSnapshot)
 	router.Handle("GET /api/v1/snapshots", api.ScopeRead, api.WriteError, h.listSnapshots)
 	router.Handle("GET /api/v1/snapshots/{id}", api.ScopeRead, api.WriteError, h.getSnapshot)
@@ -42,14 +43,14 @@ func Register(router *api.Router, dependencies Dependencies) {
 	router.Handle("GET /api/v1/admin/snapshots", api.ScopeAdmin, api.WriteError, h.listAllSnapshots)
 	router.Handle("DELETE /api/v1/admin/snapshots/{tenant}/{id}",
 		api.ScopeAdmin, api.WriteError, h.releaseTenantSnapshot)
-	audited.Handle("POST /api/v1/admin/init", api.ScopeAdmin, api.WriteError, h.initializeCluster)
+	router.Handle("POST /api/v1/admin/init", api.ScopeAdmin, api.WriteError, h.initializeCluster)
 	router.Handle("POST /api/v1/admin/compact", api.ScopeAdmin, api.WriteError, h.compact)
 	router.Handle("DELETE /api/v1/admin/caches", api.ScopeAdmin, api.WriteError, h.clearCaches)
 	router.Handle("POST /api/v1/admin/nodes/{name}/drain", api.ScopeAdmin, api.WriteError, h.setDraining)
 	router.Handle("DELETE /api/v1/admin/nodes/{name}/drain", api.ScopeAdmin, api.WriteError, h.setDraining)
-	audited.Handle("POST /api/v1/admin/nodes/{name}/lost", api.ScopeAdmin, api.WriteError, h.declareLost)
-	audited.Handle("POST /api/v1/admin/shards", api.ScopeAdmin, api.WriteError, h.addShards)
-	audited.Handle("POST /api/v1/admin/recover", api.ScopeAdmin, api.WriteError, h.recoverCluster)
+	router.Handle("POST /api/v1/admin/nodes/{name}/lost", api.ScopeAdmin, api.WriteError, h.declareLost)
+	router.Handle("POST /api/v1/admin/shards", api.ScopeAdmin, api.WriteError, h.addShards)
+	router.Handle("POST /api/v1/admin/recover", api.ScopeAdmin, api.WriteError, h.recoverCluster)
 	router.Handle("POST /api/v1/admin/finalize-upgrade", api.ScopeAdmin, api.WriteError, h.finalizeUpgrade)
 	router.Handle("DELETE /api/v1/admin/nodes/{name}", api.ScopeAdmin, api.WriteError, h.removeNode)
 }

@@ -145,6 +145,7 @@ func (h handlers) retire(writer http.ResponseWriter, request *http.Request) erro
 	if err := api.DecodeJSON(request, &body); err != nil {
 		return err
 	}
+	api.SetAuditedTenant(request, body.Tenant)
 	if body.Name == "" {
 		return model.Errorf(model.CodeInvalidArgument, "name is empty; expected a source, a host or an instance")
 	}

@@ -62,6 +62,7 @@ func (h handlers) parseRequest(request *http.Request) (erasure.Request, error) {
 	if err := auth.ValidateTenant(body.Tenant); err != nil {
 		return erasure.Request{}, err
 	}
+	api.SetAuditedTenant(request, body.Tenant)
 	if slices.Contains(body.Services, "") {
 		return erasure.Request{}, model.Errorf(model.CodeInvalidArgument, "services has an empty name")
 	}
