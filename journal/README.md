@@ -32,6 +32,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Redaction, and the erasure of derived data](redaction.md)
 - [Loki's push API](loki-push.md)
 - [The Helm chart](kubernetes.md)
+- [Sign-in, audit and certificates](identity-and-audit.md)
 
 ## Ingest and coverage
 
