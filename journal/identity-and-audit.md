@@ -50,6 +50,10 @@ Two clusters of three nodes with the same 40 services, without live ingest, in 2
 | 1 | on | 82, 108, 174 | 0.89, 1.13, 1.37 |
 | 2 | off | 132, 205, 300 | 1.00, 1.09, 1.26 |
 | 2 | on | 123, 212, 731 | 0.99, 1.20, 3.43 |
+| 3 | off | 127, 159, 269 | 1.12, 1.34, 1.80 |
+| 3 | on | 106, 159, 274 | 1.06, 1.28, 2.00 |
+
+The first two runs suggested 10% more CPU. In a profile of the third, the audit's functions had 0.5% of the samples, without the shards' work for its batches.
 
 `bench investigations` with and without the audit on an idle machine gave no result: its runs exceeded the timeout of 85 s that they were given.
 
