@@ -67,11 +67,18 @@ a calibrated e-value halves in 0.7: the simulated latency drifts by up to three 
 
 On the fresh seeds 41 to 80, the first version took 11 of 80 to 8. The price was 2 of 30 true faults among 1,200 services, which became `inconclusive`. Three of those 8 had escaped as faults of
 single hosts in metrics or logs, so only the attributes of spans now count as corroboration. Spans that are five times as slow are no drift either: a baseline of 2 minutes
-bounds their evidence below the threshold. [Accuracy](../docs/accuracy.md) has the result on further seeds. **The target of 2% is missed.**
+bounds their evidence below the threshold. On the unseen seeds 1001 to 1040, 12 of 80 became 6, and the `inconclusive` ones 37 instead of 31. **The target of 2% is missed.**
 The rest are unstated changes of sampling, and nearly idle services whose baseline has only health checks.
 
 ## Found, and not fixed
 
 - A gauge such as `requests_per_second` without a unit is no health metric, so no loss shows in it: 6 of 6 such cases said `no_anomaly`. The class selects what the rollups store,
   so a new word needs a cluster version, and a rebuild of old cells.
-- `release_drops_calls` is right in 2 of 16 fresh cases. The callee's silence is found, but it is not joined with the caller's release.
+- A later run at the full load, with these fixes, had 30 wrong answers of 1,800 in the 5 minutes after the onset, and 13 of 1,000 later. The logged ones all miss a bad host, and none the dependency.
+  In the 13 kept reports, the window had 67 to 95 s of the fault, or lasted for a minute. From reading the code, the evidence of one host is then bounded by that over a burst: about 6 nats, less the search.
+- `release_drops_calls` is right in 2 of 16 fresh cases. It is right in 4 of 8 others. The callee's silence is found, but it is not joined with the caller's release.
+
+## Effect on the suites
+
+On the seeds from 1001, 69f4768e and b2c435e8 have the same totals on the held-out suites. Of 968 paired cases of `families`, `triggers` and `null`, one right answer was lost, and none gained.
+The weights were not fitted again.
