@@ -182,3 +182,29 @@ new tenant for all 7 minutes, and one waited 131 s. Reads are the lowest class, 
 
 Two reads of incidents differed only in `held_until`, as in the third check. An archive pass deletes expired objects only after it has archived everything, which took 5 minutes
 with the overlay's pauses. Only parts that are older than every pin are archived, so a hold of 30 days delays all archiving by that long.
+
+### The new features, on one machine
+
+A different random value went into each of 52 fields of OTLP, remote write, Loki pushes, changes and incidents. The search shares no code with the store: it reads
+the responses of every read API, and every file and object with its zstd and gzip frames expanded. Before an erasure, it finds all 52.
+
+| Subject | Cases | Result |
+|---|---|---|
+| Redaction | All tiers, JSON, the agent's spool, 29 spellings of cards | Only incident notes kept a value. That is fixed, but was not checked again. |
+| Erasure, six runs | A node that is down, a `-lost` directory, an old disk, data of 0.4.0, a held pin, retries, a restore | Three leaks with the state `complete`, below. At 43b7c4c6 nothing was found. |
+| Sign-in, with a mock provider | About 35 kinds of wrong, expired, foreign or missing credentials on up to 100 routes; gRPC; cookies; a tail; a withdrawn key; a provider that is down | No find in 3,225 requests |
+| Audit | An accepted and a refused request per route; kills; a node without a quorum; cards and tokens in requests | Each had its record. The agent's poll of redaction rules has none, like its ingest. |
+| Retention per signal | 13 minutes with a pin, and a kill every 37 s | Exact counts and bytes, and no cause from an expiry. An idle log segment keeps expired rows. |
+| Loki push | 14 valid and invalid bodies, each sent twice | No find. As documented, a retry with times in whole seconds is stored twice. |
+
+| Finding | State |
+|---|---|
+| An erased value with a quote or a non-ASCII letter stayed in audit records, which had it escaped. | Fixed and checked |
+| `--attribute` left values in reports and incidents that quote them without their key. | Fixed and checked |
+| `--attribute` ignored the keys of a JSON text body. | Fixed and checked |
+| Under continuous faults, two erasures were unfinished after 17 minutes, mostly waiting for the reservations of crashed writers. | Changed by 645fbb75 |
+| After two disks were lost at once, snapshots under a minute old got 503 for up to 36 s. The repair then outlasted the 120 s of `inject_faults.py`, which ended the run (seed 63) without a verdict. | Known issue. All 72 streams were exact afterwards. From reading, the inputs of a finished merge need only two files, and count in `under_replicated` until they are deleted. |
+| With seed 62 at a load average of 330 on 32 cores, service overviews failed for over a minute, across four restarts of all nodes: 82 violations. | Not diagnosed. At a load average of 100, that seed had none in 168,339 batches, and no read took over 12 s. |
+
+`test/promises` now also checks ID lookups, comparisons, rule evaluations, notes, Loki pushes, redaction and an erasure. Sign-in, audit and retention per signal are
+not in it, since it needs a cluster without keys or expiry.
