@@ -65,6 +65,9 @@ The card rule is the same in both columns, so it costs from 0 to 12%; the benchm
 - Four digits, a space and a time in milliseconds counted as a grouped card, in 152 of 100,000 lines. A later group now has at most 12 digits.
 - An attribute's value was found in a report only beside its key, but reports say "Version 1.4.2 of checkout". The scan now collects up to 256 values of each
   rule, encrypted. Deleting all reports of the time was the alternative. The limit suits the attributes that reports quote without a key, which have few values.
+- An erasure was `complete` beyond that limit, and with the value in a rule file. Both now end as `incomplete`. Masking a rule file would change what alerts.
+  A value in an annotation also kept the erasure in `deleting_copies`, because each evaluation copied it again. Truncated values remain a known issue:
+  a pattern's prefix cannot be told from other text.
 - Internal tenants had rollups, whose templates kept the values of audit records. They now have neither rollups nor a lookup index.
 - A given value was not found as `Jos\u00e9`, and an attribute not in a JSON body.
 - One automaton for an attribute's JSON value with nested containers was too large, so only its key has one.

@@ -68,6 +68,10 @@ type ErasureCounts struct {
 	MaskedRows, MaskedDerivedRows int64 `cbor:",omitempty"`
 	// HasIdentityMatches is true if a rule matches a name that identifies a sender, which is never masked.
 	HasIdentityMatches bool `cbor:",omitempty"`
+	// HasRuleFileMatches is true if a rule has matched one of the tenant's RuleFiles, which are never masked.
+	HasRuleFileMatches bool `cbor:",omitempty"`
+	// HasOmittedValues is true if a limit has kept a value out of SealedValues, so that documents can still quote it.
+	HasOmittedValues bool `cbor:",omitempty"`
 }
 
 // ErasureScan is one pass over the parts in the order of their IDs. A merge gives its outputs higher IDs than its inputs,
@@ -144,16 +148,18 @@ type ErasureProgress struct {
 	ScannedParts, ScannedBytes int64
 	LostParts                  int64 `cbor:",omitempty"`
 	HasIdentityMatches         bool  `cbor:",omitempty"`
+	HasRuleFileMatches         bool  `cbor:",omitempty"`
 }
 
 // MaskCommand replaces a live Rewritten part, from the next epoch on, by one with the same rows and other values.
 // Earlier epochs keep the input.
 type MaskCommand struct {
-	Input        model.PartID
-	Output       Part
-	MaskedRows   int64
-	ChangedRows  Selector      `cbor:",omitzero"`
-	SealedValues []SealedValue `cbor:",omitempty"`
+	Input            model.PartID
+	Output           Part
+	MaskedRows       int64
+	ChangedRows      Selector      `cbor:",omitzero"`
+	SealedValues     []SealedValue `cbor:",omitempty"`
+	HasOmittedValues bool          `cbor:",omitempty"` // See redact.ValueCollector.
 }
 
 // ListErasures returns the erasures of all tenants, oldest first. The result is immutable.
@@ -248,6 +254,7 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 	e.ScannedParts, e.ScannedBytes = e.ScannedParts+progress.ScannedParts, e.ScannedBytes+progress.ScannedBytes
 	e.LostParts, e.Wait = e.LostParts+progress.LostParts, ""
 	e.HasIdentityMatches = e.HasIdentityMatches || progress.HasIdentityMatches
+	e.HasRuleFileMatches = e.HasRuleFileMatches || progress.HasRuleFileMatches
 }
 
 func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
@@ -321,6 +328,7 @@ func (c *contents) maskPart(erasure *Erasure, command *MaskCommand) error {
 	}
 	erasure.MaskedRows, erasure.ChangedRows = erasure.MaskedRows+command.MaskedRows, erasure.ChangedRows.Include(command.ChangedRows)
 	erasure.ChangedTimes, erasure.LastChangeEpoch = erasure.ChangedTimes.Union(input.Times), nextEpoch
+	erasure.HasOmittedValues = erasure.HasOmittedValues || command.HasOmittedValues
 	if erasure.addSealedValues(command.SealedValues); erasure.FirstChangeEpoch == 0 {
 		erasure.FirstChangeEpoch = nextEpoch
 	}

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
 )
 
 const testErasureID = 7
@@ -99,6 +100,17 @@ func TestMaskingChangesNoEpochAndNoRestorePoint(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestErasureRecordsThatTheValuesOfAllPartsExceedTheLimit(t *testing.T) {
+	var erasure Erasure
+	for index := range redact.MaxQuotedValueCount + 1 {
+		value := SealedValue{ID: [8]byte{byte(index), byte(index >> 8)}}
+		erasure.addSealedValues([]SealedValue{value, value})
+		if expected := index == redact.MaxQuotedValueCount; erasure.HasOmittedValues != expected {
+			t.Fatalf("HasOmittedValues=%t after value_count=%d, expected %t", erasure.HasOmittedValues, index+1, expected)
+		}
+	}
 }
 
 func TestScanFollowsRowsThroughMergesAndSkipsLaterOnes(t *testing.T) {

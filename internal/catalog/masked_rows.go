@@ -73,7 +73,11 @@ func (e *Erasure) addSealedValues(values []SealedValue) {
 	counts, isKnown := map[int]int{}, map[[8]byte]bool{}
 	values, e.SealedValues = slices.Concat(e.SealedValues, values), nil
 	for _, value := range values {
-		if !isKnown[value.ID] && counts[value.RuleIndex] < redact.MaxQuotedValueCount && len(isKnown) < 4*redact.MaxQuotedValueCount {
+		switch {
+		case isKnown[value.ID]:
+		case counts[value.RuleIndex] == redact.MaxQuotedValueCount || len(isKnown) == 4*redact.MaxQuotedValueCount:
+			e.HasOmittedValues = true
+		default:
 			counts[value.RuleIndex]++
 			isKnown[value.ID], e.SealedValues = true, append(e.SealedValues, value)
 		}

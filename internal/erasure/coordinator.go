@@ -107,6 +107,9 @@ func (s *step) commitFence(ctx context.Context) error {
 	if isFirstFence {
 		timeout = callTimeout
 	}
+	if err := s.reportRuleFiles(ctx); err != nil { // Backups keep a file that is deleted before the last check.
+		return err
+	}
 	nodeError := s.runRemainingNodeSteps(ctx, timeout)
 	if nodeError != nil && !isFirstFence {
 		return nodeError
@@ -151,6 +154,9 @@ func (s *step) checkDeletion(ctx context.Context) error {
 		return s.checkWrites(ctx)
 	}
 	if err := s.checkGarbage(); err != nil {
+		return err
+	}
+	if err := s.reportRuleFiles(ctx); err != nil {
 		return err
 	}
 	if err := s.runRemainingNodeSteps(ctx, nodeStepTimeout); err != nil {

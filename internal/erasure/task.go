@@ -172,7 +172,7 @@ func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {
 		ID: s.Erasure.ID, Step: s.Erasure.Step,
 		Mask: &catalog.MaskCommand{
 			Input: s.Part.ID, Output: output, MaskedRows: s.result.countMatchedRows(), ChangedRows: s.changedRows,
-			SealedValues: sealValues(s.values.Values, record.Key),
+			SealedValues: sealValues(s.values.Values, record.Key), HasOmittedValues: s.values.HasOmittedValues,
 		},
 	})
 	if err != nil {

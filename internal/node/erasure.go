@@ -39,6 +39,9 @@ func (n *node) eraseDerivedData(ctx context.Context, running catalog.Erasure, ma
 	if running.Phase == catalog.DeletingCopies { // The records of the groups are masked by now.
 		err = n.ruler.ReloadMaskedGroups(running.Selector.Tenant, masker)
 	}
+	if running.HasRuleFileMatches { // Each evaluation copies the value from the file again, so a wait would not end.
+		err = nil
+	}
 	return cmp.Or(n.rollups.PurgeErasure(running), n.lookups.CheckErasure(ctx, &running),
 		n.incidents.MaskIncidents(ctx, running.Selector.Tenant, masker), err)
 }

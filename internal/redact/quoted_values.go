@@ -12,8 +12,8 @@ import (
 // The limits on the collected values of each attribute rule. The attributes that a report quotes without a key have few.
 const (
 	MaxQuotedValueCount = 256
+	MaxQuotedValueBytes = 256
 	minQuotedValueBytes = 3
-	maxQuotedValueBytes = 256
 )
 
 // AttributeValue is a value that an attribute rule has masked.
@@ -25,8 +25,10 @@ type AttributeValue struct {
 // ValueCollector has the first MaxQuotedValueCount distinct values of each rule. The zero value is empty.
 type ValueCollector struct {
 	Values []AttributeValue
-	counts [MaxRuleCount]int
-	isSeen map[string]bool
+	// HasOmittedValues is true if Values lacks one because of MaxQuotedValueCount or MaxQuotedValueBytes.
+	HasOmittedValues bool
+	counts           [MaxRuleCount]int
+	isSeen           map[string]bool
 }
 
 // WithCollector returns a Masker that adds to collector, and so is not safe for concurrent use.
@@ -37,8 +39,11 @@ func (m *Masker) WithCollector(collector *ValueCollector) *Masker {
 }
 
 func (c *ValueCollector) addValue(ruleIndex int, text []byte) {
-	if c == nil || c.counts[ruleIndex] == MaxQuotedValueCount || len(text) < minQuotedValueBytes ||
-		len(text) > maxQuotedValueBytes || c.isSeen[string(text)] {
+	if c == nil || len(text) < minQuotedValueBytes || c.isSeen[string(text)] {
+		return
+	}
+	if c.counts[ruleIndex] == MaxQuotedValueCount || len(text) > MaxQuotedValueBytes {
+		c.HasOmittedValues = true
 		return
 	}
 	if c.isSeen == nil {

@@ -33,10 +33,10 @@ type testCluster struct {
 	connection *client.Client
 }
 
-func startCluster(t *testing.T, options devcluster.Options, configuration string) *testCluster {
+func startCluster(t *testing.T, options devcluster.Options) *testCluster {
 	t.Helper()
 	options.Directory = t.TempDir()
-	cluster, connection := devclustertest.Start(t, options, configuration)
+	cluster, connection := devclustertest.Start(t, options, "")
 	return &testCluster{t, cluster, options.Directory, connection}
 }
 

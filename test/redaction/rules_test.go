@@ -34,7 +34,7 @@ func formatRemoteWrite(cards ...string) string {
 
 func TestRulesApplyBeforeTheLogAndSurviveTheLossOfEveryProcess(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	c := startCluster(t, devcluster.Options{NodeCount: 3})
 	c.runCommand("admin", "redaction", "add", "default", "--cards", "--attribute", "user.email")
 	sendToEachNode := func() {
 		for _, url := range c.ListURLs() {
@@ -78,7 +78,7 @@ func TestRulesApplyBeforeTheLogAndSurviveTheLossOfEveryProcess(t *testing.T) {
 
 func TestRetryIsADuplicateAfterTheRulesChange(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	c := startCluster(t, devcluster.Options{NodeCount: 3})
 	type attempt struct {
 		body    string
 		headers []string
@@ -121,7 +121,7 @@ func (c *testCluster) startAgent(directory string, urls []string) (url string, s
 
 func TestAgentMasksBeforeItsSpool(t *testing.T) {
 	t.Parallel()
-	c, directory := startCluster(t, devcluster.Options{NodeCount: 3}, ""), t.TempDir()
+	c, directory := startCluster(t, devcluster.Options{NodeCount: 3}), t.TempDir()
 	unreachableURLs := []string{"http://" + porttest.ReserveAddress(t)}
 	firstRequest := formatLog("host", "first "+card, time.Now().UnixNano())
 

@@ -185,6 +185,15 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 		result.Remaining = append(result.Remaining,
 			"a rule matches the name of a service, host, source, session or instance, which is never masked")
 	}
+	if entry.HasRuleFileMatches {
+		result.Remaining = append(result.Remaining,
+			"a rule matches a rule file, which is never masked; edit that file, and repeat the erasure")
+	}
+	if entry.HasOmittedValues {
+		result.Remaining = append(result.Remaining, fmt.Sprintf("the attributes exceed value_count=%d or size_bytes=%d, so "+
+			"reports, incidents and audit records can quote a value without its key; the rows are masked",
+			redact.MaxQuotedValueCount, redact.MaxQuotedValueBytes))
+	}
 	if entry.LostParts > 0 {
 		result.Remaining = append(result.Remaining, fmt.Sprintf("part_count=%d have no copy in the cluster; wipe the "+
 			"disks that were declared lost, or repeat the erasure if one returns", entry.LostParts))
