@@ -96,7 +96,7 @@ per record as in run 6. Ingest took 36 cores, and the processes never sustained 
     $I --cases sustained --users-duration 60s --users-period 20s
     $I --cases users --users-duration 24m --users-period 10s   # with the URLs of two zones
 
-[Scaling](../docs/scaling.md#failure-at-peak) has the results. The store ended with exactly the 12.9 billion acknowledged records, and those of the second tenant.
+[Scaling](../docs/scaling.md#failure-at-peak) has the results of the faults, and its version at 3642707b all tables of runs 4 to 8. The store ended with exactly the 12.9 billion acknowledged records, and those of the second tenant.
 
 | Minute | Event | Observation |
 |---|---|---|

@@ -48,3 +48,25 @@ The dense runs omitted the probe for outcomes, as a large tenant does. The load 
 At the full load on 24 four-core nodes, what are the p99 of `first`, `own` and `cold`, the right answers, the ingest cores and the counts, for this build and for 0.4.0 **on the same machines**?
 Earlier runs of the two had processors that differed by half. Does moving work off busy nodes help? One machine cannot tell, because its nodes share their processors.
 And does the cluster survive a zone that is cut off for 3 minutes, now that the relief of saturated leaders is bounded?
+
+## The answer
+
+[Scaling](../docs/scaling.md) has the tables. The run took 81 core-hours. No node had AVX-512. Main of 21:28 ran first, for 16 minutes, and then 0.4.0 for 11, each with its own `bench`.
+
+    W="--url URLS --scale 1 --seed 91 --baseline-ages 1h --start T --baseline-origin T+1h --window 3m"
+    bench load $W --duration 16m --partition I/6
+    I="bench investigations $W --external-load --warmup 0s"
+    $I --cases first,own --round-interval 3s; $I --cases cold --round-interval 2s; $I --cases first   # twice, 28 s apart
+
+- **A third of the CPU time on one machine gave no lower latency on 24.** `bench_run` against 445fe1f5 has ratios of 0.33 for `own` and 0.51 for `first`, for all of 0.5.0 and not for these steps alone.
+  At the full load, the p99 of `own` is about equal, `cold` and all medians are worse, and a quarter as many answers are wrong.
+- **Ingest takes 38 cores instead of 33**, and consensus sends twice the bytes. During rounds, the processes got 40 to 47 cores, against 48 to 55 in 0.4.0. The likely cause is
+  the network's CPU time for five voters. No run with `shard_voters: 3` has checked that, and it is the next experiment.
+- **Where the time goes,** summed over four rounds: explain 561 s, detect 268, evidence 144, screen 130, localize 113, coverage 69. A cold round computes about 50,000 index entries again.
+- **Moving work off busy nodes helps the tail.** A temporary switch, which is not in the repository, alternated it in six rounds of `first`: p99 7.0 / 9.9 / 11.1 s without it, and 6.1 / 5.6 / 6.3 s with it.
+  Each pair had the same order. Those rounds had 13 wrong and 7 lagging answers of 1,200, and one saturated node put senders 24 s behind. New investigations were rarely forwarded.
+- **The cut zone.** 3,206 of 4,214 requests failed (the logged ones with 429), 380 were lagging, and 627 correct. Ingest ran at 4.0 to 5.1 million records a second. Senders were 140 s behind when the zone returned, and then up to 185 s.
+  The load ended 30 s after the return, so the recovery under load is unmeasured. Nodes led 2 to 9 shards, so the relief did not cascade. Counts were exact for both tenants.
+- **Undiagnosed:** after the cut, one answer said that `ledger-59` exhausts its CPU, which was not injected. Its report was not kept.
+
+Not run: users without a fault, the count of error logs, a restart, a destroyed zone and slow nodes.
