@@ -19,13 +19,14 @@ const (
 	rulesFetchTimeout = 10 * time.Second
 )
 
-// cardMasker finds the requests that an agent refuses while it does not know the rules.
+// cardMasker finds the requests that an agent refuses while it lacks the rules of a tenant that has some.
 var cardMasker, _ = redact.Compile([]redact.Rule{{Luhn: true}}, nil)
 
 // redactionRules follows the rules of the agent's tenant. Each acknowledgement of the store has their revision.
 type redactionRules struct {
 	tenant     *storeTenant
 	isRequired bool // Options.RequireRedactionRules.
+	hadRules   bool // An earlier run saved some, possibly under another key.
 	isOutdated chan struct{}
 
 	startDeadline time.Time
@@ -127,14 +128,15 @@ func (r *redactionRules) getMasker() *redact.Masker {
 	return r.masker
 }
 
-// maskPayload returns payload under the last known rules. Without the current ones, it refuses a payload with a card
-// number or, if they are required, every payload.
+// maskPayload returns payload under the last known rules. If the tenant is known to have others, it refuses a payload with
+// a card number. Otherwise it does not, because order numbers and hashes of tenants without rules look like card numbers too.
 func (r *redactionRules) maskPayload(signal model.Signal, payload []byte) (_ []byte, isChanged bool, _ error) {
 	r.mutex.Lock()
-	masker, isCurrent := r.masker, r.isKnown && !r.hasNewerRule
+	masker, hasRules := r.masker, r.hasNewerRule || r.hadRules
+	isCurrent := r.isKnown && !r.hasNewerRule
 	r.mutex.Unlock()
 	payload, isChanged = masker.MaskPayload(otlp.FormatOTLP, signal, payload)
-	if isCurrent {
+	if isCurrent || !hasRules && !r.isRequired {
 		return payload, isChanged, redact.CheckPayloadSize(payload)
 	}
 	if _, hasCard := cardMasker.MaskPayload(otlp.FormatOTLP, signal, payload); hasCard || r.isRequired {

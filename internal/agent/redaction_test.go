@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/epochstore/epochstore/client"
@@ -10,18 +12,23 @@ import (
 
 func TestRequestsThatAreRefusedWithoutTheCurrentRules(t *testing.T) {
 	for _, testCase := range []struct {
-		name                         string
+		name, savedTenant            string
 		revisions                    []uint64 // Of acknowledgements. No fetch follows them.
 		isRequired                   bool
 		acceptsCard, acceptsOtherLog bool
 	}{
-		{name: "first start", acceptsOtherLog: true},
+		{name: "first start", acceptsCard: true, acceptsOtherLog: true},
+		{name: "rules under an earlier key", savedTenant: `{"redaction": {"rules": [{"luhn": true}]}}`, acceptsOtherLog: true},
 		{name: "first start with required rules", isRequired: true},
 		{name: "tenant without rules", revisions: []uint64{0}, isRequired: true, acceptsCard: true, acceptsOtherLog: true},
 		{name: "rules that are not fetched yet", revisions: []uint64{0, 7, 0}, acceptsOtherLog: true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			rules := loadStoreTenant(t.TempDir(), client.Options{}).rules
+			directory := t.TempDir()
+			if err := os.WriteFile(filepath.Join(directory, tenantFileName), []byte(testCase.savedTenant), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			rules := loadStoreTenant(directory, client.Options{}).rules
 			rules.isRequired = testCase.isRequired
 			for _, revision := range testCase.revisions {
 				if err := rules.observeRevision(revision); err != nil {

@@ -79,6 +79,7 @@ func loadStoreTenant(directory string, options client.Options) *storeTenant {
 		}
 	}
 	t.rules = newRedactionRules(t)
+	t.rules.hadRules = saved.Redaction != nil && len(saved.Redaction.Rules) > 0
 	return t
 }
 

@@ -74,7 +74,7 @@ func newAgentCommand() *cobra.Command {
 	flags.BoolVar(&options.CloseOnExit, "close-on-exit", false,
 		"at shutdown, tell the store that this source has ended")
 	flags.BoolVar(&options.RequireRedactionRules, "require-redaction-rules", false,
-		"refuse all requests, not only those with card numbers, until the tenant's redaction rules are known")
+		"refuse all requests while the tenant's current redaction rules are unknown")
 	requireFlags(command, "data-dir")
 	return command
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/agent"
 	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -127,9 +128,7 @@ func TestAgentMasksBeforeItsSpool(t *testing.T) {
 
 	url, stop := c.startAgent(directory, unreachableURLs)
 	c.postBatch(url, formatLog("host", "no card", time.Now().UnixNano()))
-	if response, err := postOnce(url, firstRequest); err != nil || response.statusCode != http.StatusServiceUnavailable {
-		t.Errorf("an agent without rules answered %q, %v to a card number, expected status 503", response.body, err)
-	}
+	c.postBatch(url, firstRequest) // The tenant has no rules yet.
 	stop()
 
 	url, stop = c.startAgent(directory, c.ListURLs())
@@ -158,4 +157,28 @@ func TestAgentMasksBeforeItsSpool(t *testing.T) {
 	if paths, _ := filepath.Glob(filepath.Join(directory, "*", "*.rejected")); len(paths) > 0 {
 		t.Errorf("the retry under new rules is quarantined: %q", paths)
 	}
+}
+
+func TestNewAgentWithoutTheClusterSpoolsNoCard(t *testing.T) {
+	t.Parallel()
+	c, directory := startCluster(t, devcluster.Options{NodeCount: 3}), t.TempDir()
+	c.runCommand("admin", "redaction", "add", "default", "--cards")
+	url, stop := c.startAgent(directory, []string{"http://" + porttest.ReserveAddress(t)})
+	c.postBatch(url, formatLog("host", "paid with "+card, time.Now().UnixNano()))
+	stop()
+	var err error
+	if paths := listFilesWith(directory, card); len(paths) > 0 {
+		err = fmt.Errorf("the card number is in paths=%q", paths)
+	}
+	knownbugtest.ExpectFailure(t, "new_agent_spools_unmasked_values", err)
+
+	_, stop = c.startAgent(directory, c.ListURLs())
+	defer stop()
+	c.waitForRows(client.Logs, 1)
+	waittest.WaitForSuccess(t, time.Minute, func() error {
+		if paths := listFilesWith(directory, card); len(paths) > 0 {
+			return fmt.Errorf("after the delivery, the card number is in paths=%q", paths)
+		}
+		return nil
+	})
 }
