@@ -190,7 +190,7 @@ the responses of every read API, and every file and object with its zstd and gzi
 
 | Subject | Cases | Result |
 |---|---|---|
-| Redaction | All tiers, JSON, the agent's spool, 29 spellings of cards | Only incident notes kept a value. That is fixed, but was not checked again. |
+| Redaction | All tiers, JSON, the agent's spool, 29 spellings of cards | Only incident notes kept a value. That is fixed and checked. |
 | Erasure, six runs | A node that is down, a `-lost` directory, an old disk, data of 0.4.0, a held pin, retries, a restore | Three leaks with the state `complete`, below. At 43b7c4c6 nothing was found. |
 | Sign-in, with a mock provider | About 35 kinds of wrong, expired, foreign or missing credentials on up to 100 routes; gRPC; cookies; a tail; a withdrawn key; a provider that is down | No find in 3,225 requests |
 | Audit | An accepted and a refused request per route; kills; a node without a quorum; cards and tokens in requests | Each had its record. The agent's poll of redaction rules has none, like its ingest. |
@@ -208,3 +208,30 @@ the responses of every read API, and every file and object with its zstd and gzi
 
 `test/promises` now also checks ID lookups, comparisons, rule evaluations, notes, Loki pushes, redaction and an erasure. Sign-in, audit and retention per signal are
 not in it, since it needs a cluster without keys or expiry.
+
+### A whole lease
+
+Three local nodes ran 69f4768e for 2 hours and 10 minutes with the default lease, and the overlay's constants for archiving. Two tenants were each pinned twice, 5 minutes apart.
+Under the first pins, parts were merged, moved to the bucket and archived into manifest files. Under all, one tenant's rows and the other's oldest day expired.
+Every minute, 636 requests of all read APIs were repeated on random nodes.
+
+| Measure | Result |
+|---|---|
+| Faults | 91: 50 kills of one node, 11 of two and 9 of all, 7 empty disks, 6 bucket outages, 5 pauses, 3 SIGTERMs |
+| Repeated reads | All 77,592 had the first bytes. |
+| End of the leases | 67 to 69 s after `expires_at`. That is plausible for the time without a catalog leader, which was not measured. |
+| Reads after that | All 2,226 got 410. |
+
+### After the last fixes
+
+d7ff94ae, with the same overlay, ran on six such machines for 13 minutes: 6 core-hours. The faults were power losses of one node for 40 s, of a zone and twice of all, a zone cut off
+during a split from 4 to 12 shards, a zone's disks lost, a paused zone and a bucket outage. 99 archivings and two erasures ran through them.
+
+| Checked | Result |
+|---|---|
+| 104,000 batches, 28,700 exact retries, 15,800 repeated reads, 2,878 rule samples, 1,300 notes, and `loadgen --verify` | No violation. 15 reads of incidents differed, the 11 that were kept only in `held_until`. |
+| An erasure of 51 values that the APIs had returned | It took 9 minutes. No value was in any node's responses, in 9,564 files of the nodes, in their logs or in 9,458 files of the bucket. Counts were equal, and retries were duplicates. |
+| The erasure of `test/promises` | It took 10 minutes, and so ended after the load. Its pins kept their bytes, and one export afterwards had neither value. |
+
+Not run: a real S3 server or identity provider, TLS, wrong clocks, disk pressure, an erasure at a high load, and a fault during the deletion of a manifest file's objects. The whole lease
+preceded retention per signal and erasure. `go test ./test/fault` was left to CI.
