@@ -48,6 +48,7 @@ documented 410s. `wrong_clock` was not run. `score_fleet` gives 96 of 96.
 
 - Five fault tests run only with three voters. [Changed tests](loosened-tests.md) were reviewed, except that `TestReportsArePagedAndSearched` now allows the report of a retried request, and
   `TestAgentMasksBeforeItsSpool` no longer expects 503 from an agent that has never seen a rule.
+- The checker's limit for an erasure was raised to 30 minutes after two took over 17, and is 15 again. The final runs took 9 to 10.
 - Many tests of the new features were not seen to fail.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.
 - The engine's tests use one time of day. A sweep over the day found one false `no_anomaly` at 27 of 63 times, which is fixed; other cases were not swept.

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// erasureTimeout allows for the 10 minutes for which the reservation of a crashed writer delays an erasure.
-const erasureTimeout = 30 * time.Minute
+// erasureTimeout is three times the documented minimum.
+const erasureTimeout = 15 * time.Minute
 
 // checkErasure checks that no read has the redacted value, that the erasure completes, and that no later read has its value.
 func (c *checker) checkErasure() {
