@@ -82,3 +82,11 @@ The rest are unstated changes of sampling, and nearly idle services whose baseli
 
 On the seeds from 1001, 69f4768e and b2c435e8 have the same totals on the held-out suites. Of 968 paired cases of `families`, `triggers` and `null`, one right answer was lost, and none gained.
 The weights were not fitted again.
+
+## A loss after a long silence
+
+`investigation_documented_symptom_missed` failed for some minutes of each hour: a loss of 85% gave `no_anomaly` at 27 of 63 times of day. Once the timeline reached the records before a day of
+silence, the zeros counted as baseline and as noise. `scanLoss` now scans again without any ended silence of an hour or more, which gives 0 of 63.
+
+This is one more rule, with a threshold set by hand and only a unit test. No other option was tried. It still needs a generated family with its harmless opposite, such as a daily batch job, and
+a model of inactive periods in place of the second scan.
