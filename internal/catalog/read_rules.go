@@ -18,7 +18,7 @@ const (
 
 const (
 	// issuerVersion is the release in the snapshot IDs that this build issues.
-	issuerVersion = model.Version050
+	issuerVersion = model.Version060
 	// minIssuerVersion is the last release that changed the results of all kinds.
 	minIssuerVersion = model.Version040
 )
@@ -26,8 +26,8 @@ const (
 // lastChangeVersions has the last release that changed a kind's results, if that follows minIssuerVersion.
 var lastChangeVersions = map[ReadKind]model.ClusterVersion{
 	ReadPromQL:        model.Version050,
-	ReadCoverage:      model.Version050,
-	ReadInvestigation: model.Version050,
+	ReadCoverage:      model.Version060,
+	ReadInvestigation: model.Version060,
 }
 
 // CheckRules returns CodeGone if a read of kind under s can have returned other bytes on the release that issued s.

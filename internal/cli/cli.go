@@ -17,7 +17,7 @@ import (
 )
 
 // sourceVersion is the release that this source belongs to.
-const sourceVersion = "0.5.0"
+const sourceVersion = "0.6.0"
 
 // releaseVersion is set by the linker in deploy/build-release.
 var releaseVersion string

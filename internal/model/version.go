@@ -5,17 +5,18 @@ package model
 // the previous release runs only if that version is at least its own. See CONTRIBUTING.md.
 type ClusterVersion uint32
 
-// The versions of releases 0.3.0 to 0.5.0. Earlier releases have lower values.
+// The versions of releases 0.3.0 to 0.6.0. Earlier releases have lower values.
 const (
 	Version030 ClusterVersion = 3
 	Version040 ClusterVersion = 4
 	Version050 ClusterVersion = 5
+	Version060 ClusterVersion = 6
 )
 
 // The range of versions at which this build can run.
 const (
 	MinClusterVersion = Version040
-	MaxClusterVersion = Version050
+	MaxClusterVersion = Version060
 )
 
 // CheckSupported returns an error if v is above MaxClusterVersion.
