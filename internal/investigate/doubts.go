@@ -27,7 +27,7 @@ func (a *coverageStage) addDoubts() {
 			notes = append(notes, describeRecurrence(symptom))
 		case symptom.CanBeChronic || symptom.IsWarning || symptom.IsOutbound:
 		case hasFewFailures(symptom) || symptom.IsSignificant() && !symptom.IsProvisional:
-			a.weakSymptoms = append(a.weakSymptoms, symptom)
+			a.weakSymptoms = append(a.weakSymptoms, new(*symptom)) // SelectSymptoms moves the original.
 		}
 	}
 	notes = slices.Compact(slices.Sorted(slices.Values(notes)))

@@ -19,10 +19,11 @@ type peerIndex struct {
 	entries  []peerEntry
 }
 
+// peerEntry is one call of the screen. It does not refer to the findings of caller, which the details replace.
 type peerEntry struct {
-	caller    *detect.Findings
-	peerIndex int32
-	previous  int32 // As in peerIndex.buckets.
+	caller   string
+	peer     *summary.Peer
+	previous int32 // As in peerIndex.buckets.
 }
 
 // hashFirstLabel returns the same value for a peer name as for the service that it stands for.
@@ -51,7 +52,7 @@ func (s *Scope) SetFleet(services []*detect.Findings) {
 		}
 		for position, peer := range service.Peers {
 			bucket := index.getBucket(peer.Name)
-			index.entries = append(index.entries, peerEntry{service, int32(position), *bucket})
+			index.entries = append(index.entries, peerEntry{service.Service, &service.Peers[position], *bucket})
 			*bucket = int32(len(index.entries))
 		}
 	}
@@ -81,8 +82,8 @@ func (x *peerIndex) listEdges(service string) (callees, callers []string) {
 		}
 	}
 	for next := *x.getBucket(service); next > 0 && service != ""; next = x.entries[next-1].previous {
-		if entry := x.entries[next-1]; x.resolvePeer(entry.caller.Peers[entry.peerIndex]) == service {
-			callers = append(callers, entry.caller.Service)
+		if entry := x.entries[next-1]; x.resolvePeer(*entry.peer) == service {
+			callers = append(callers, entry.caller)
 		}
 	}
 	return callees, callers
