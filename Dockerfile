@@ -1,4 +1,4 @@
-# docker build --build-arg VERSION=0.5.0 --tag REGISTRY/epochstore:0.5.0 .
+# docker build --build-arg VERSION=0.6.0 --tag REGISTRY/epochstore:0.6.0 .
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
