@@ -30,7 +30,7 @@ const (
 // SignalBytes has a size for each signal.
 type SignalBytes [model.SignalCount]float64
 
-// Measurement counts one copy of each live part with rows of a tenant. It is immutable.
+// Measurement counts one copy of each part with rows that new snapshots of a tenant read. It is immutable.
 type Measurement struct {
 	Services map[string]SignalBytes
 	// Unattributed is the size of the parts and manifest files that were unreadable.
@@ -77,9 +77,11 @@ func (m *Meter) MeasureTenant(ctx context.Context, tenant string) (*Measurement,
 		return measurement, nil
 	}
 	return m.measurements.GetOrCompute(ctx, getKey(exactLifetime), func(ctx context.Context) (*Measurement, int64, error) {
-		selector := catalog.Selector{Tenant: tenant, Times: model.AllTime}
+		selector, epoch := catalog.Selector{Tenant: tenant, Times: model.AllTime}, state.GetVisibleEpoch(tenant)
 		measurement := m.measureParts(ctx, tenant, state.ListParts(func(entry *catalog.Part) bool {
-			return entry.IsLive() && selector.Matches(entry)
+			// An expiry takes effect at the next epoch. Until then, new snapshots read and retain the part.
+			isRead := epoch != nil && !entry.IsMerged && entry.EndEpoch > epoch.Number
+			return (entry.IsLive() || isRead) && selector.Matches(entry)
 		}))
 		sizeBytes := int64(entryBytes)
 		for service := range measurement.Services {

@@ -108,6 +108,37 @@ func sumMeasurement(measurement *Measurement) int64 {
 	return total.Sum()
 }
 
+func TestExpiredPartCountsWhileNewSnapshotsReadIt(t *testing.T) {
+	state, times := catalog.NewState(), model.TimeRange{Start: 1, End: 2}
+	apply := func(command catalog.Command) {
+		if result := state.Apply(state.GetIndex()+1, catalog.EncodeCommand(command)); result.Error != nil {
+			t.Fatalf("command=%+v: %v", command, result.Error)
+		}
+	}
+	seal := catalog.Command{Seal: &catalog.SealCommand{WallTime: 10, Elapsed: time.Second}}
+	apply(catalog.Command{Initialize: &catalog.InitializeCommand{
+		Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, ClusterVersion: model.Version050,
+	}})
+	apply(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}})
+	apply(seal)
+	apply(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 2, Parts: []catalog.Part{{
+		ID: 1, Kind: catalog.Rewritten, Times: times, SizeBytes: 1000, Locations: []catalog.Location{{Copy: 1, Tier: model.Cold}},
+		Segments: []model.Segment{{Tenant: testTenant, Times: times, FirstService: "a", LastService: "a", RowCount: 1}},
+	}}}})
+	expiry := catalog.RewriteCommand{Inputs: []model.PartID{state.ListParts((*catalog.Part).IsLive)[0].ID}}
+	for index, command := range []catalog.Command{seal, {Rewrite: &expiry}, seal} {
+		apply(command)
+		plan, err := state.BuildPlan(state.GetNewestEpoch(), catalog.Selector{Tenant: testTenant, Times: model.AllTime})
+		requireSuccess(t, err)
+		measurement, err := NewMeter(Options{GetState: func() *catalog.State { return state }}).MeasureTenant(t.Context(), testTenant)
+		requireSuccess(t, err)
+		if expectedCount := []int{1, 1, 0}[index]; len(plan.Parts) != expectedCount || sumMeasurement(measurement) != int64(1000*expectedCount) {
+			t.Errorf("step=%d has size_bytes=%d and part_count=%d, expected %d parts of 1000 bytes",
+				index, sumMeasurement(measurement), len(plan.Parts), expectedCount)
+		}
+	}
+}
+
 // flushMinute returns a flushed part with one minute of fleet.
 func flushMinute(t *testing.T, fleet *loadgen.Fleet, minuteIndex int) []part.MergeInput {
 	start := time.Date(2027, time.January, 5, 10, minuteIndex, 0, 0, time.UTC).UnixNano()
