@@ -85,9 +85,9 @@ func (r reader) searchChanges(ctx context.Context, lookup changes.Lookup) (cbor.
 		if err != nil {
 			return nil, err
 		}
-		// The indexes count all records that are read, and epochs only add rows, so later snapshots share the result.
+		// The indexes count all records that are read, so the snapshots of one generation share the result.
 		slices.SortFunc(indexes, func(left, right changes.ServiceIndex) int { return cmp.Compare(left.Service, right.Service) })
-		key := readKey{request: xxh3.Hash128(wire.Marshal([]any{r.snapshot.Tenant, lookup, encodedDirectory, indexes}))}
+		key := readKey{xxh3.Hash128(wire.Marshal([]any{lookup, encodedDirectory, indexes})), [2]rowsID{{generation: r.getGeneration()}}}
 		return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
 			return r.executeSearch(ctx, changes.NewSearch(lookup, directory, indexes))
 		})

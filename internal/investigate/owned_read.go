@@ -66,35 +66,49 @@ type readKey struct {
 
 // rowsID identifies the rows that a known selection has under a snapshot.
 type rowsID struct {
-	tenant   string
+	generation
 	rowCount int64        // Unlike stored, it outlasts flushes and merges.
-	stored   query.RowsID // Set instead of tenant and rowCount if the rollups lack the count.
+	stored   query.RowsID // Set instead of rowCount if the rollups lack the count.
+}
+
+// generation identifies the snapshots between which rows are only added. It is part of every key that snapshots share.
+type generation struct {
+	tenant string
 	// clusterVersion selects the query rules, such as whether a pair of Prometheus servers counts once.
 	clusterVersion model.ClusterVersion
 	maskEpoch      model.EpochNumber // An erasure changes rows, and keeps their count.
+	recoveryEpoch  model.EpochNumber // A recovery removes rows, which others can replace.
+}
+
+func (r reader) getGeneration() generation {
+	epoch := r.snapshot.Epoch
+	return generation{r.snapshot.Tenant, epoch.ClusterVersion, r.Rollups.FindLastMaskEpoch(r.snapshot), epoch.RecoveryEpoch}
 }
 
 func (r reader) identifyRows(
 	ctx context.Context, signal model.Signal, services []string, times model.TimeRange,
 ) (rowsID, error) {
+	if signal == model.Metrics {
+		times = query.AddReplicaMargin(times)
+	}
 	key := r.hashWithEpoch(signal, services, times)
 	id, err := r.rowCounts.GetOrCompute(ctx, key, func(ctx context.Context) (id rowsID, _ int64, _ error) {
 		rowCount, isKnown, err := r.Rollups.CountStoredRows(ctx, r.snapshot, signal, services, times)
 		if isKnown {
-			id = rowsID{tenant: r.snapshot.Tenant, rowCount: rowCount}
+			id = rowsID{generation: r.getGeneration(), rowCount: rowCount}
 		}
 		return id, int64(unsafe.Sizeof(id)), err
 	})
 	if err == nil && id == (rowsID{}) {
+		id.generation = r.getGeneration()
 		id.stored, err = r.Queries.IdentifyRows(ctx, r.snapshot, signal, services, times)
 	}
-	id.clusterVersion, id.maskEpoch = r.snapshot.Epoch.ClusterVersion, r.Rollups.FindLastMaskEpoch(r.snapshot)
 	return id, err
 }
 
 // hashWithEpoch returns a key for a function of arguments and the snapshot.
 func (r reader) hashWithEpoch(arguments ...any) xxh3.Uint128 {
-	return xxh3.Hash128(wire.Marshal(append(arguments, r.snapshot.Tenant, r.snapshot.Epoch.Number)))
+	return xxh3.Hash128(wire.Marshal(append(arguments, r.snapshot.Tenant, r.snapshot.Epoch.Number, r.snapshot.Epoch.RecoveryEpoch)))
 }
 
 // getEncodedResult returns the encoding of the result of compute, which it shares with all callers of the same key.

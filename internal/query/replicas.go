@@ -69,6 +69,14 @@ func (c *coordinator) assembleDeduplicatedPage(
 	return c.assemblePage(ctx, times, page)
 }
 
+// AddReplicaMargin returns the times of the points on which an aggregate of the metrics in times can depend.
+func AddReplicaMargin(times model.TimeRange) model.TimeRange {
+	return model.TimeRange{
+		Start: max(times.Start, model.AllTime.Start+replicaMarginNanos) - replicaMarginNanos,
+		End:   min(times.End, model.AllTime.End-replicaMarginNanos) + replicaMarginNanos,
+	}
+}
+
 // selectReplicas returns nil unless a series has several replicas in times.
 func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange) (*scan.ReplicaSelection, error) {
 	var names []string // Other filters must not apply, or the points that they remove would be gaps.
@@ -81,10 +89,7 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 	}
 	request := ScanRequest{
 		Signal: model.Metrics, Selector: replicaSelectorName, SelectorArgument: wire.Marshal(names),
-		Times: model.TimeRange{
-			Start: max(times.Start, model.AllTime.Start+replicaMarginNanos) - replicaMarginNanos,
-			End:   min(times.End, model.AllTime.End-replicaMarginNanos) + replicaMarginNanos,
-		},
+		Times: AddReplicaMargin(times),
 	}
 	if len(c.program.Services) > 0 {
 		request.Filter = []Filter{{Field: kernel.FieldService, Op: OpIn, Value: c.program.Services}}
