@@ -100,6 +100,24 @@ func TestClosingBatchOfAnEarlierRunDoesNotEndTheStream(t *testing.T) {
 	h.requireHeaderValues([]string{"X-Source-Closed"}, "", "", "true") // The second request checks for a quorum.
 }
 
+func TestClosureOfAnApplicationStreamIsOmittedOnlyIfTheStreamHasContinued(t *testing.T) {
+	for laterSource, isClosureExpected := range map[string]bool{"tailer": false, "other": true} {
+		h, request := newHarness(t), newLogRequest(1e18, "")
+		request.Source, request.Watermark, request.HasWatermark = "tailer", 7, true
+		h.requireNoError(h.receiveRequests(request).closeStreams())
+		h.reopen()
+		request = newLogRequest(1e18+1, "")
+		request.Source, request.Watermark, request.HasWatermark = laterSource, 8, true
+		h.receiveRequests(request)
+		h.reopen()
+		h.deliver()
+		rows := h.listHeaderValues("X-Source-Id", "X-Source-Closed")
+		if slices.Contains(rows, "host/tailer true") != isClosureExpected {
+			t.Errorf("later_source=%s: the store received %q, expected is_closed=%t", laterSource, rows, isClosureExpected)
+		}
+	}
+}
+
 func TestApplicationKeepsItsOwnWatermark(t *testing.T) {
 	h := newHarness(t)
 	first, second := newLogRequest(1e18+1, ""), newLogRequest(1e18+2, "")
