@@ -24,9 +24,10 @@ const (
 
 // declaration is the state of a stream with declared watermarks, for one service of its source.
 type declaration struct {
-	firstIndex                                        uint64 // See compareDeclarations.
-	sessionHash                                       uint64 // Zero unless isAnonymous.
-	watermark                                         int64
+	firstIndex, sessionHash uint64 // See compareDeclarations.
+	watermark               int64
+	// endTime is that of an end other than its closing batch, or zero. lateTime is set with it, as in originStatus.
+	endTime, lateTime                                 int64
 	delivery, lateDelivery                            progress.Tick
 	signal                                            model.Signal
 	carriesService, isClosed, isSuperseded, isDelayed bool
@@ -34,12 +35,17 @@ type declaration struct {
 }
 
 func (s source) getDeclaration(stream *shard.Stream) declaration {
-	return declaration{
-		firstIndex: stream.FirstIndex, watermark: stream.Watermark, delivery: stream.Delivery,
+	result := declaration{
+		firstIndex: stream.FirstIndex, sessionHash: xxh3.HashString(stream.Key.Session),
+		watermark: stream.Watermark, delivery: stream.Delivery,
 		signal: stream.Key.Signal, lateDelivery: stream.LateDelivery,
 		isAnonymous: stream.IsAnonymous,
 		isClosed:    stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
 	}
+	if result.isSuperseded || stream.EndTime != 0 {
+		result.endTime, result.lateTime = s.findEndTime(stream), getLateTime(stream)
+	}
+	return result
 }
 
 // compareDeclarations returns zero for two states of one stream of a source. Restored streams share their firstIndex.
@@ -50,7 +56,8 @@ func compareDeclarations(a, b declaration) int {
 func (d *declaration) appendEncoded(buffer []byte) []byte {
 	buffer = append(buffer, byte(d.signal),
 		wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed, d.isAnonymous))
-	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery), d.sessionHash)
+	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery), d.sessionHash,
+		uint64(d.endTime), uint64(d.lateTime))
 	return binary.LittleEndian.AppendUint64(buffer, uint64(d.watermark))
 }
 
@@ -59,6 +66,7 @@ func (d *declaration) read(reader *wire.Reader) {
 	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed, &d.isAnonymous)
 	d.firstIndex, d.delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
 	d.lateDelivery, d.sessionHash = progress.Tick(reader.ReadUvarint()), reader.ReadUvarint()
+	d.endTime, d.lateTime = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 	d.watermark = int64(reader.ReadUint64())
 }
 
@@ -296,13 +304,10 @@ func (s source) appendDeclaration(
 	changes []byte, stream *shard.Stream, state declaration, service shard.ServiceProgress,
 ) []byte {
 	state.carriesService = stream.FindService(service.Name) != nil
-	if stream.IsAnonymous {
-		state.sessionHash = xxh3.HashString(stream.Key.Session)
-		if !slices.ContainsFunc(s, func(other *shard.Stream) bool {
-			return other.Key.Session == stream.Key.Session && other.FindService(service.Name) != nil
-		}) {
-			return changes
-		}
+	if stream.IsAnonymous && !slices.ContainsFunc(s, func(other *shard.Stream) bool {
+		return other.Key.Session == stream.Key.Session && other.FindService(service.Name) != nil
+	}) {
+		return changes
 	}
 	changes = wire.AppendBytes(append(changes, changeDeclaration), service.Name)
 	return state.appendEncoded(wire.AppendBytes(changes, stream.Key.Source))

@@ -46,7 +46,7 @@ func (s sender) getHeader(second int) *shard.Header {
 		Stream:      model.StreamKey{Tenant: "tenant", Source: cmp.Or(s.source, s.host), Session: s.session, Signal: s.signal},
 		ReceiveTime: getTime(receivedAt), Delivery: getTick(receivedAt), Watermark: getTime(second),
 		IsDeclared: s.isDeclared, IsClosed: s.isClosed && isLast, IsShared: s.sharedShardCount > 0,
-		IsAnonymous: s.isAnonymous,
+		IsAnonymous: s.isAnonymous, SetsStartTime: true,
 	}
 	if s.isHeartbeat {
 		return header

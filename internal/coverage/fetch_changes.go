@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	changesMethod = "coverage.changes.v7"
+	changesMethod = "coverage.changes.v8"
 	// maxChangeLogGrowth is the multiple of its initial size at which a changeLog is built again.
 	maxChangeLogGrowth = 3
 	// maxRecentEpochAge is the number of epochs after which a cut can need the read of a part.

@@ -27,7 +27,7 @@ type activity struct {
 
 func (a *activity) addOrigin(status *originStatus, signal model.Signal, carriesService bool) {
 	a.coveredTime = max(a.coveredTime, min(status.coveredTime, status.newestTime))
-	if !status.isOpen() || status.isOverdue {
+	if !status.isOpen() || status.isOverdue || status.endTime != 0 {
 		return
 	}
 	a.liveTime = max(a.liveTime, status.activeTime)
@@ -63,6 +63,7 @@ type hostState struct {
 	activity
 	newestTime int64                    // Of any origin that does not end with staleness markers.
 	staleTime  int64                    // Of any origin that does.
+	scrapeTime int64                    // The last record that precedes such markers.
 	stopTimes  [model.SignalCount]int64 // The highest stopTime of an unaccounted origin of each signal.
 }
 
@@ -74,6 +75,7 @@ func (h *hostState) addInstance(member *instanceStatus) {
 	for signal, status := range member.statuses {
 		if status != nil && member.origins[signal].HasTargetEnded() {
 			h.staleTime = max(h.staleTime, status.newestTime)
+			h.scrapeTime = max(h.scrapeTime, member.origins[signal].GetPreviousRecordTime())
 		} else if status != nil {
 			h.newestTime = max(h.newestTime, status.newestTime)
 		}
@@ -161,28 +163,11 @@ func (c *epochClock) applyHost(member *instanceStatus) {
 	for signal, status := range member.listOpenOrigins() {
 		c.Silence[signal].advanceIdleOrigin(member, signal, status)
 	}
-	switch hasEndFact := member.hasEndFact(); {
-	case hasEndFact && member.wasOverdueBeforeItsEnd():
-		member.markUnaccounted(member.facts.endTime)
-	case hasEndFact || member.host.hasEndedInstance(member):
-		for _, status := range member.statuses {
-			if status != nil && !status.isFinal() {
-				status.markEnded(member.quietTime)
-			}
-		}
-	default:
+	if endTime, ranThrough := member.findEnd(); endTime != 0 {
+		member.applyEnd(endTime, ranThrough)
+	} else {
 		c.classifyOverdueOrigins(member)
 	}
-}
-
-// wasOverdueBeforeItsEnd reports whether the instance ran on without delivering a signal. Its end does not account for that time.
-func (i *instanceStatus) wasOverdueBeforeItsEnd() bool {
-	for _, status := range i.listOpenOrigins() {
-		if i.hasStoppedEarly(status) || status.isOverdue && i.facts.ranThrough > status.expectedTime+int64(shard.MaxTimelyDelay) {
-			return true
-		}
-	}
-	return false
 }
 
 // hasStoppedEarly reports whether an origin of the instance is overdue, and stopped well before the others.
@@ -218,7 +203,7 @@ func (c *epochClock) classifyOverdueOrigins(member *instanceStatus) {
 		}
 	}
 	if hasOverdueOrigin && !isRunning {
-		member.markUnaccounted(0)
+		member.markUnaccounted()
 		return
 	}
 	for _, status := range member.listOpenOrigins() {
@@ -238,10 +223,10 @@ func (c clock) isKnownToRun(member *instanceStatus, signal model.Signal, overdue
 	return member.activity.runningTime > overdue.expectedTime || isHostRunning || hasRunningFact
 }
 
-// markUnaccounted sets stateUnaccounted and endTime on the open origins of the instance.
-func (i *instanceStatus) markUnaccounted(endTime int64) {
+// markUnaccounted sets stateUnaccounted on the open origins of the instance.
+func (i *instanceStatus) markUnaccounted() {
 	for signal, status := range i.listOpenOrigins() {
-		status.state, status.stopTime, status.endTime = stateUnaccounted, i.newestTime, endTime
+		status.state, status.stopTime = stateUnaccounted, i.newestTime
 		if i.hasStoppedEarly(status) {
 			status.stopTime = status.newestTime
 		}

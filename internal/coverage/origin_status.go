@@ -25,8 +25,10 @@ type originStatus struct {
 	dueTime int64
 	// activeTime is that of its last delivery. If isOverdue, the next one was expected by expectedTime.
 	activeTime, expectedTime int64
-	// stopTime is the newest record time of an unaccounted origin's instance. endTime, if not zero, is the time by which that
-	// instance had ended, after it had run on without delivering.
+	// lateTime is the time from which it counts as late if its instance runs and nothing more arrives.
+	lateTime int64
+	// stopTime is the newest record time of an unaccounted origin's instance. endTime, if not zero, is the time by which
+	// that instance had ended without a closing batch.
 	stopTime, endTime int64
 	// clockLead is the time by which its newest record followed its last delivery, if that exceeds shard.MaxTimelyDelay.
 	clockLead time.Duration
@@ -71,15 +73,9 @@ func (s *originStatus) markClosed() {
 	s.state, s.coveredTime, s.isOrderAssumed = stateEnded, math.MaxInt64, false
 }
 
-// markEnded records that the instance has ended. Its records can still be queued until quietTime reaches LatenessBound.
-func (s *originStatus) markEnded(quietTime time.Duration) {
-	if s.state = stateEnded; quietTime >= LatenessBound {
-		s.markClosed()
-	}
-}
-
 // markIdle records that no record of the origin is expected.
 func (s *originStatus) markIdle() {
+	s.lateTime = 0
 	s.state, s.dueTime, s.isOverdue = stateCurrent, math.MaxInt64, false
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-const originsMethod = "coverage.origins.v3"
+const originsMethod = "coverage.origins.v4"
 
 // OriginStates has the states of an Origin in the order of the listing.
 var OriginStates = []string{

@@ -26,6 +26,7 @@ func TestSilenceDuringAnOutageIsNoEvidence(t *testing.T) {
 		"an instance starts": {sparseLogs, newLogs, newRelayed("b", model.Logs, outageEnd-30, endOfTests)},
 		"a session starts": {
 			withSession(newDeclaring("a", model.Logs, 0, outageStart), "old"),
+			withSession(newDeclaring("a", model.Logs, outageStart, outageEnd), "old").withReceiveTime(outageEnd + 100),
 			withSession(newDeclaring("a", model.Logs, outageEnd, endOfTests), "new"),
 		},
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	readCoverageMethod = "coverage.read"
+	readCoverageMethod = "coverage.read.v2"
 	// readCoverageBackoff is the time after a failure of GetReadCoverage in which it fails at once for that tenant.
 	readCoverageBackoff = 5 * time.Second
 )

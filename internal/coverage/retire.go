@@ -39,6 +39,9 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retir
 	command := shard.Command{
 		Tenant: tenant, RetiredSource: name, RetiredDelivery: max(progress.ToTick(s.options.Catalog.State().GetLeaseTime()), 1),
 	}
+	if s.options.Catalog.State().GetClusterVersion() >= model.Version060 {
+		command.EndTime = snapshot.Epoch.SealedAt
+	}
 	for _, origin := range page.Origins {
 		if origin.WatermarkKind == getWatermarkKind(true) {
 			continue

@@ -33,13 +33,15 @@ func (c *epochClock) classifyDeclaration(d *declaration) originStatus {
 	status := originStatus{
 		coveredTime: watermark, newestTime: watermark, activeTime: c.Reported.getWallTime(d.delivery),
 		state: stateCurrent, isDeclared: true, isDelivering: c.Reported.Tick.Sub(d.delivery) <= shard.MaxTimelyDelay,
-		hasLateRecords: c.Reported.isRemembered(d.lateDelivery), clockLead: clockLead,
+		hasLateRecords: c.Reported.isRemembered(d.lateDelivery), clockLead: clockLead, lateTime: d.lateTime,
 	}
 	switch {
-	case d.isClosed:
+	case d.isClosed && d.endTime == 0, d.endTime != 0 && d.endTime <= watermark && !status.isDelivering:
 		status.markClosed()
-	case d.isSuperseded && !status.isDelivering:
-		status.markEnded(c.Silence[d.signal].Tick.Sub(d.delivery))
+	case d.isClosed: // An operator has accepted that its last records can be missing.
+		status.applyEnd(originEnd{time: d.endTime}, LatenessBound)
+	case d.endTime != 0 && (!status.isDelivering || !d.isSuperseded && !status.isLateAt(d.endTime)):
+		status.applyEnd(originEnd{d.endTime, status.isLateAt(d.endTime)}, c.Silence[d.signal].Tick.Sub(d.delivery))
 	case age <= shard.MaxTimelyDelay:
 	case !status.isDelivering:
 		status.markOverdue(stateLagging, shard.MaxTimelyDelay)
@@ -63,7 +65,7 @@ func (c clock) classifyFutureOrigin(origin *progress.Progress) originStatus {
 		isIdle: quietTime >= continuousLatenessBound, isDelivering: quietTime <= shard.MaxTimelyDelay,
 	}
 	if origin.HasClosure() || origin.HasTargetEnded() { // Later deliveries have not cleared these.
-		status.markEnded(quietTime)
+		status.applyEnd(originEnd{}, quietTime)
 	} else if quietTime >= LatenessBound {
 		status.markOverdue(stateUnaccounted, LatenessBound-shard.MaxTimelyDelay)
 	}
@@ -166,15 +168,20 @@ func (c clock) classifyOrigin(signal model.Signal, origin *progress.Progress, is
 		now := min(c.Time, origin.NewestTime+int64(quietTime+maxPipelineDelay))
 		status.coveredTime = max(status.coveredTime, now-int64(LatenessBound))
 	}
+	maxPause := min(pace.maxPause, pace.interval+LatenessBound-shard.MaxTimelyDelay)
+	status.lateTime = status.activeTime + int64(maxPause+shard.MaxTimelyDelay)
+	if isDelayed {
+		status.lateTime -= int64(arrivalDelay)
+	}
 	switch {
 	case origin.HasClosure():
 		status.markClosed()
-	case origin.HasTargetEnded():
-		status.markEnded(quietTime)
+	case origin.HasTargetEnded(): // The marker follows its own samples.
+		status.applyEnd(originEnd{}, quietTime)
 	case keepsCadence && quietTime >= LatenessBound:
 		status.markIdle()
 	case !isWithinInterval:
-		status.markOverdue(stateUnaccounted, min(pace.maxPause, pace.interval+LatenessBound-shard.MaxTimelyDelay))
+		status.markOverdue(stateUnaccounted, maxPause)
 	case quietTime > pace.maxPause+shard.MaxTimelyDelay:
 		status.markOverdue(stateLagging, pace.maxPause)
 	case isDelayed:

@@ -134,7 +134,10 @@ func (c *epochClock) classifyDeclarations(member *instanceStatus, result *servic
 		// Without X-Source-Id, another session of the host can be a restart of this process, or run beside it.
 		if current.isAnonymous && status.isOverdue && len(deliveringSessions) > 0 &&
 			!slices.Contains(deliveringSessions, current.sessionHash) {
-			status.state, status.stopTime, status.isMeasured = stateUnaccounted, status.newestTime, member.isMeasuredStream(current)
+			status.state = stateUnaccounted
+		}
+		if status.state == stateUnaccounted {
+			status.stopTime, status.isMeasured = status.newestTime, c.isMeasuredStream(member, current)
 		}
 		member.activity.addOrigin(&status, current.signal, current.carriesService)
 		member.activity.hasDeclaration = true
@@ -142,19 +145,30 @@ func (c *epochClock) classifyDeclarations(member *instanceStatus, result *servic
 			status.state = stateUnlisted
 		}
 		// A source has not ended with its old session, or with a stream that never had the service.
-		describesSource := !status.isFinal() || current.carriesService && !current.isSuperseded
+		if status.isFinal() && (current.isSuperseded || !current.carriesService) {
+			status.state = stateUnlisted
+		}
+		describesSource := !status.isFinal() || status.state != stateUnlisted || isSent && status.endTime != 0
 		if (isSent || current.signal == model.Logs) && describesSource {
 			result.addOrigin(member, current.signal, status)
-			member.activity.hasOpenDeclaration = member.activity.hasOpenDeclaration || status.isOpen()
+			member.activity.hasOpenDeclaration = member.activity.hasOpenDeclaration || status.isOpen() && status.endTime == 0
 		}
 	}
 }
 
-// isMeasuredStream reports whether stream has the first of MeasuredSignals in which its session carries the service.
-func (i *instance) isMeasuredStream(stream *declaration) bool {
-	precedingSignals := MeasuredSignals[:slices.Index(MeasuredSignals[:], stream.signal)]
-	return stream.carriesService && !slices.ContainsFunc(i.declarations, func(other declaration) bool {
-		return other.sessionHash == stream.sessionHash && other.carriesService && slices.Contains(precedingSignals, other.signal)
+// isMeasuredStream reports whether an unaccounted stream has the first of MeasuredSignals in which its session has
+// carried the service and has stopped with it. Otherwise another stream measures their traffic.
+func (c *epochClock) isMeasuredStream(member *instanceStatus, stream *declaration) bool {
+	getRank := func(ranked *declaration) int {
+		if !ranked.carriesService {
+			return model.SignalCount + slices.Index(MeasuredSignals[:], ranked.signal)
+		}
+		return slices.Index(MeasuredSignals[:], ranked.signal)
+	}
+	return !slices.ContainsFunc(member.declarations, func(other declaration) bool {
+		return other.sessionHash == stream.sessionHash && other.carriesService && getRank(&other) < getRank(stream) &&
+			c.classifyDeclaration(&other).state < stateCurrent &&
+			time.Duration(other.watermark-stream.watermark).Abs() < LatenessBound
 	})
 }
 
@@ -209,7 +223,7 @@ func (c *epochClock) endOriginsOfDeclaringSenders(members []instanceStatus) {
 			}
 			// The anonymous batches of a host have its name as their source too, but are not those of its agent.
 			if sender := senders[origin.Sender]; sender.delivery > origin.LastDelivery && sender.source != member.getHost() {
-				status.markEnded(quietTime)
+				status.applyEnd(originEnd{}, quietTime)
 			}
 		}
 	}

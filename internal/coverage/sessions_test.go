@@ -58,6 +58,30 @@ func TestSignalsOfAnAnonymousSessionAreOneProcess(t *testing.T) {
 	})
 }
 
+func TestEarlierRestoredSessionsStayDistinct(t *testing.T) {
+	newSession := func(session, service string, first, last int) sender {
+		return newDeclaring("a", model.Logs, first, last).with(func(s *sender) { s.session, s.service = session, service })
+	}
+	histories := buildLogs([]sender{
+		newSession("1", "ledger", 0, 1500), newSession("2", "ledger", 1510, 1800), newSession("3", "ledger", 1900, endOfTests),
+	})
+	restoredCount := countHeaders(histories[0], getTime(1900))
+	log := &histories[0]
+	log.Base, log.Headers = log.Base.Advance(log.Headers, uint64(restoredCount)), log.Headers[restoredCount:]
+	for key, stream := range log.Base.Streams {
+		stream.FirstIndex = map[string]uint64{"3": 1}[key.Session]
+	}
+	cluster := newTestCluster(t, 1, histories)
+	snapshot := cluster.sealEpoch(getTime(2100))
+	for range 30 { // The order of a map must not select one of them.
+		cluster.services[0].ClearCaches()
+		const expected = "logs:unaccounted@1800 unaccounted(a@1800)"
+		if actual := formatCoverage(getWindowCoverage(t, cluster.services[0], snapshot, "ledger")); actual != expected {
+			t.Fatalf("coverage is %q, expected %q", actual, expected)
+		}
+	}
+}
+
 // The streams of a backup have one FirstIndex.
 func TestRestoredStreamsAreDistinct(t *testing.T) {
 	newSession := func(session string, last int) sender {

@@ -31,7 +31,10 @@ func TestOnePrometheusHidesNoStallOfAnother(t *testing.T) {
 			[]sender{stalled, newTarget("b", "west", 0, endOfTests), newTarget("b", "north", 1910, endOfTests)}, false,
 		},
 		"the marker of another server": {[]sender{stalled, removed}, false},
-		"that marker after 15 minutes": {[]sender{newTarget("a", "east", 0, 1000), removed}, true},
+		"that marker after 15 minutes": {[]sender{newTarget("a", "east", 0, 1000), removed}, false},
+		"a window after that marker": {
+			[]sender{newTarget("a", "east", 0, 700), removed.with(func(s *sender) { s.last = 1650 })}, true,
+		},
 	} {
 		if actual := areMetricsComplete(t, testCase.senders...); actual != testCase.isComplete {
 			t.Errorf("%s: complete=%t, expected %t", name, actual, testCase.isComplete)

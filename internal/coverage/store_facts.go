@@ -2,8 +2,6 @@ package coverage
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -24,7 +22,7 @@ func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progres
 	if err != nil || len(facts) == 0 {
 		return err
 	}
-	sources, err := s.listEndedSources(ctx, snapshot, facts)
+	endTimes, err := s.listEndedSources(ctx, snapshot, facts)
 	if err != nil {
 		return err
 	}
@@ -35,8 +33,12 @@ func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progres
 	shardCount := state.GetInitialShardCount()
 	commands := []shard.Command{{Transfers: []shard.Transfer{{Tenant: tenant, Signal: model.Metrics, Origins: builder.Finish()}}}}
 	positions := []model.LogPosition{{Shard: shard.LocatePartition(tenant, shard.GetPartition(""), shardCount)}}
-	for _, name := range sources { // An open stream stays in its table for longer than a fact.
-		commands = append(commands, shard.Command{Tenant: tenant, RetiredSource: name, RetiredDelivery: tick})
+	for name, endTime := range endTimes { // An open stream stays in its table for longer than a fact.
+		command := shard.Command{Tenant: tenant, RetiredSource: name, RetiredDelivery: tick}
+		if state.GetClusterVersion() >= model.Version060 {
+			command.EndTime, command.IsLifecycleFact = endTime, true
+		}
+		commands = append(commands, command)
 		positions = append(positions, model.LogPosition{Shard: shard.LocateSource(state, tenant, name).Shard})
 	}
 	err = admission.ForEach(ctx, len(commands), commitConcurrency, func(ctx context.Context, index int) (err error) {
@@ -49,10 +51,11 @@ func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progres
 	return s.waitUntilVisible(ctx, tenant, positions...)
 }
 
-// listEndedSources returns the sources with an open stream that declares watermarks, and has no batch after one of facts has
-// ended it.
-func (s *Service) listEndedSources(ctx context.Context, snapshot catalog.Snapshot, facts []progress.Fact) ([]string, error) {
-	endTimes, shards, sources := map[string]int64{}, map[model.ShardID]bool{}, map[string]bool{}
+// listEndedSources returns, by source, the time at which one of facts ends a stream that declares watermarks.
+func (s *Service) listEndedSources(
+	ctx context.Context, snapshot catalog.Snapshot, facts []progress.Fact,
+) (map[string]int64, error) {
+	endTimes, shards, sources := map[string]int64{}, map[model.ShardID]bool{}, map[string]int64{}
 	for _, fact := range facts {
 		if name := string(fact.Name); fact.Kind == progress.FactEnded {
 			endTimes[name] = max(endTimes[name], fact.Time)
@@ -67,11 +70,11 @@ func (s *Service) listEndedSources(ctx context.Context, snapshot catalog.Snapsho
 			return nil, err
 		}
 		for key, stream := range table.Streams {
-			isOpen := key.Tenant == snapshot.Tenant && stream.IsDeclared && !stream.IsClosed
-			if isOpen && stream.ReceiveTime <= endTimes[key.Source]+int64(shard.MaxTimelyDelay) {
-				sources[key.Source] = true
+			endTime, exists := endTimes[key.Source]
+			if exists && key.Tenant == snapshot.Tenant && stream.EndTime == 0 && stream.CanEndAt(endTime) {
+				sources[key.Source] = endTime
 			}
 		}
 	}
-	return slices.Collect(maps.Keys(sources)), nil
+	return sources, nil
 }

@@ -170,7 +170,7 @@ func (s source) classifyStream(stream *shard.Stream, now *epochClock, sealedAt i
 		isStale = status.state == stateUnaccounted
 	}
 	switch {
-	case status.state == stateEnded:
+	case status.state == stateEnded || status.endTime != 0:
 		return StateClosed
 	case isStale:
 		return StateStale

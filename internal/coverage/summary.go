@@ -20,10 +20,10 @@ type signalSummary struct {
 	// coveredTime and deliveredTime are the minima over the other origins.
 	coveredTime, deliveredTime int64
 	measurableTime             int64 // See Coverage.MeasurableThrough.
-	// estimatedTime is the latest time at which an origin without watermarks can have a record, or zero.
-	estimatedTime int64
-	clockLead     time.Duration // The highest of its origins.
-	timelyCount   int
+	// estimatedTimes has the times at which an origin can have a record that no watermark excludes.
+	estimatedTimes model.TimeRange
+	clockLead      time.Duration // The highest of its origins.
+	timelyCount    int
 	// isServiceDelivering means that any signal of the service has a current origin.
 	isServiceDelivering bool
 	assumptions         Assumptions // Without IsEstimated, which depends on the window.
@@ -116,12 +116,15 @@ func (s *signalSummary) addAssumptions(status *originStatus, now clock) {
 	if status.state == stateCurrent && status.isContinuous && status.isIdle && now.getAge(status.newestTime) < StopHorizon {
 		assumptions.HasStoppedSignal = true
 	}
+	if status.isDeclared && status.endTime != 0 {
+		s.estimatedTimes = s.estimatedTimes.Union(model.TimeRange{Start: status.newestTime, End: status.endTime})
+	}
 	switch {
 	case status.isDeclared && !status.hasLateRecords:
 	case status.isFinal():
-		s.estimatedTime = max(s.estimatedTime, status.newestTime)
+		s.estimatedTimes = s.estimatedTimes.Union(model.TimeRange{Start: math.MinInt64, End: status.newestTime})
 	default:
-		s.estimatedTime = math.MaxInt64
+		s.estimatedTimes = model.AllTime
 		assumptions.HasNodeOutage = assumptions.HasNodeOutage || now.HasNodeOutage && !status.isDeclared
 	}
 }
@@ -132,8 +135,7 @@ type signalIndex struct {
 	timely  []*signalSummary // By ascending coveredTime.
 	// stalledTraces is the part of overdue that ListStalledTraces returns.
 	stalledTraces []*signalSummary
-	// lastEstimated is the first of timely with the highest estimatedTime, or nil.
-	lastEstimated *signalSummary
+	estimated     []*signalSummary // Those of timely with estimatedTimes, by descending end.
 }
 
 func (s *signalSummary) isStalled() bool {
@@ -180,10 +182,11 @@ func (v *partitionView) buildSignalIndex() *signalIndex {
 			result.timely = slices.Delete(result.timely, index, index+1)
 		}
 	}
-	if len(result.timely) > 0 {
-		result.lastEstimated = slices.MaxFunc(result.timely, func(a, b *signalSummary) int {
-			return cmp.Compare(a.estimatedTime, b.estimatedTime)
-		})
-	}
+	result.estimated = slices.DeleteFunc(slices.Clone(result.timely), func(summary *signalSummary) bool {
+		return summary.estimatedTimes.IsEmpty()
+	})
+	slices.SortStableFunc(result.estimated, func(a, b *signalSummary) int {
+		return cmp.Compare(b.estimatedTimes.End, a.estimatedTimes.End)
+	})
 	return result
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	checkMethod = "coverage.check.v3"
+	checkMethod = "coverage.check.v4"
 	// maxTimelySignals bounds, in each partition, the results without a lagging or unaccounted origin of a request for all
 	// services.
 	maxTimelySignals = 32
@@ -110,15 +110,16 @@ func (x *signalIndex) visitIncomplete(parameters checkParameters, visit func(sum
 		omittedCount = 0
 	}
 	isEstimated := func(summary *signalSummary) bool { return summary.isEstimated(window) }
-	if x.lastEstimated != nil && isEstimated(x.lastEstimated) && !slices.ContainsFunc(x.timely[:min(count, maxTimelySignals)], isEstimated) {
-		visit(x.lastEstimated, 0)
+	index := slices.IndexFunc(x.estimated, isEstimated)
+	if index >= 0 && !slices.ContainsFunc(x.timely[:min(count, maxTimelySignals)], isEstimated) {
+		visit(x.estimated[index], 0)
 	} else if parameters.Loss.IsPossible && count == 0 && len(x.timely) > 0 {
 		visit(x.timely[0], 0)
 	}
 }
 
 func (s *signalSummary) isEstimated(window model.TimeRange) bool {
-	return s.estimatedTime > window.Start || s.assumptions.HasForgottenOrigins
+	return s.estimatedTimes.Overlaps(window) || s.assumptions.HasForgottenOrigins
 }
 
 // checkWindow sets the coverage of window to the minimum over the origins.

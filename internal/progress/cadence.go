@@ -90,6 +90,20 @@ func (p *Progress) GetContinuousDuration() time.Duration {
 	return time.Duration(bits.TrailingZeros64(^p.slots)) * slotDuration
 }
 
+// GetPreviousRecordTime returns a lower bound of the time of the last record before the second of NewestTime, or zero
+// if the last slotCount slots have none.
+func (p *Progress) GetPreviousRecordTime() int64 {
+	for _, history := range []struct {
+		bitmap    uint64
+		unitNanos int64
+	}{{p.seconds, int64(time.Second)}, {p.slots, int64(slotDuration)}} {
+		if earlier := history.bitmap &^ 1; earlier != 0 {
+			return (p.NewestTime/history.unitNanos - int64(bits.TrailingZeros64(earlier))) * history.unitNanos
+		}
+	}
+	return 0
+}
+
 // GetLongestInterval returns the longest time between two records of the last slotCount slots, in whole slots and at
 // least one.
 func (p *Progress) GetLongestInterval() time.Duration {

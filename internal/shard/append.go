@@ -333,6 +333,7 @@ func (a *attempt) commitLocked() (Receipt, error) {
 	proposedAt := time.Now()
 	var delay time.Duration
 	stream := a.table.Streams[a.header.Stream]
+	a.header.SetsStartTime = stream == nil && a.manager.options.Catalog.State().GetClusterVersion() >= model.Version060
 	if !a.batch.IsUrgent && stream != nil &&
 		a.header.ReceiveTime-stream.ReceiveTime >= int64(minGroupedStreamInterval) {
 		delay = a.manager.groupCommit.computeDelay(proposedAt)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -21,7 +22,11 @@ type Command struct {
 	Tenant        string `cbor:"5,keyasint,omitempty"`
 	// RetiredDelivery is the time of the retirement. It leaves the origins that RetiredSource has relayed to the reader,
 	// which knows whether another sender carries them too. It is zero before cluster version 4.
-	RetiredDelivery progress.Tick    `cbor:"6,keyasint,omitempty"`
+	RetiredDelivery progress.Tick `cbor:"6,keyasint,omitempty"`
+	// EndTime becomes the Stream.EndTime of RetiredSource. With IsLifecycleFact, the command changes nothing else. Both
+	// need model.Version060.
+	EndTime         int64            `cbor:"7,keyasint,omitempty"`
+	IsLifecycleFact bool             `cbor:"8,keyasint,omitempty"`
 	RestoredStreams *RestoredStreams `cbor:"20,keyasint,omitempty"` // Nil before cluster version 5.
 	SpreadLeases    SpreadLeases     `cbor:"21,keyasint,omitempty"`
 	// The remaining fields are the steps of splitShard.
@@ -60,10 +65,7 @@ func (t *Table) updateStreams(header *Header) (spilledStreams []*Stream) {
 	if command.RetiredSource != "" {
 		for key, stream := range t.Streams {
 			if key.Source == command.RetiredSource && key.Tenant == command.Tenant {
-				stream = t.copyStream(stream, header)
-				stream.IsClosed, stream.LastIndex = true, header.Index
-				stream.ClosedDelivery = max(stream.ClosedDelivery, command.RetiredDelivery)
-				stream.closeOrigins(command.RetiredDelivery == 0)
+				t.retireStream(stream, header)
 			}
 		}
 	}
@@ -72,6 +74,23 @@ func (t *Table) updateStreams(header *Header) (spilledStreams []*Stream) {
 	}
 	t.SpillIndex = header.Index
 	return t.spillStreams(command.Spills)
+}
+
+// retireStream applies the command of header to a stream of its RetiredSource.
+func (t *Table) retireStream(stream *Stream, header *Header) {
+	command := header.Command
+	if command.IsLifecycleFact && !stream.CanEndAt(command.EndTime) {
+		return
+	}
+	stream = t.copyStream(stream, header)
+	stream.LastIndex = header.Index
+	if stream.IsDeclared && !stream.IsClosed {
+		stream.EndTime = cmp.Or(stream.EndTime, command.EndTime)
+	}
+	if !command.IsLifecycleFact {
+		stream.IsClosed, stream.ClosedDelivery = true, max(stream.ClosedDelivery, command.RetiredDelivery)
+		stream.closeOrigins(command.RetiredDelivery == 0)
+	}
 }
 
 // updateOrigins applies the rest of a command.

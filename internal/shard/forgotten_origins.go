@@ -40,7 +40,8 @@ func (t *Table) markForgottenOrigins(
 		}
 	})
 	for key, stream := range t.Streams {
-		if !stream.IsAnonymous || !stream.IsDeclared || stream.IsClosed || !selectsStream(spills, stream, false) {
+		if !stream.IsAnonymous || !stream.IsDeclared || stream.IsClosed || stream.EndTime != 0 ||
+			!selectsStream(spills, stream, false) {
 			continue
 		}
 		for _, service := range stream.Services {

@@ -29,7 +29,9 @@ type Header struct {
 	IsAnonymous bool
 	// SkipsSequences lets Sequence leave a gap, whose batches a recovery has lost. It needs model.Version050.
 	SkipsSequences bool
-	Delivery       progress.Tick
+	// SetsStartTime makes ReceiveTime the Stream.StartTime if the batch is the first. It needs model.Version060.
+	SetsStartTime bool
+	Delivery      progress.Tick
 
 	Times     model.TimeRange // Of the stored records. Empty if there are none.
 	IndexTime int64           // The time under which the batch index files the batch, or untimed.
@@ -78,8 +80,8 @@ func appendHeader(buffer []byte, header *Header) []byte {
 		return wire.AppendBytes(buffer, wire.Marshal(header.Command))
 	}
 	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
-	buffer = append(buffer, wire.EncodeFlags(header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate,
-		header.IsAnonymous, false, header.SkipsSequences))
+	buffer = wire.AppendFlags(buffer, header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate,
+		header.IsAnonymous, false, header.SkipsSequences, header.SetsStartTime)
 	buffer = wire.AppendUvarints(
 		buffer,
 		header.Sequence,
@@ -165,7 +167,7 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 func readHeaderPrefix(reader *wire.Reader) (header *Header, hasServiceHosts bool) {
 	header = &Header{Stream: readStreamKey(reader)}
 	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared, &header.IsLate, &header.IsAnonymous,
-		&hasServiceHosts, &header.SkipsSequences)
+		&hasServiceHosts, &header.SkipsSequences, &header.SetsStartTime)
 	header.Sequence, header.BaseSequence = reader.ReadUvarint(), reader.ReadUvarint()
 	header.LateCount = reader.ReadUvarint()
 	return header, hasServiceHosts

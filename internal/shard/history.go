@@ -156,9 +156,10 @@ func readRunList(reader *wire.Reader) (list *RunList) {
 
 func appendStream(buffer []byte, stream *Stream) []byte {
 	buffer = appendStreamKey(buffer, &stream.Key)
-	flags := wire.EncodeFlags(stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed,
-		stream.LateDelivery != 0, stream.IsAnonymous, false, len(stream.skippedSequences) > 0)
-	buffer = wire.AppendUvarints(buffer, uint64(flags),
+	hasLifetime := stream.StartTime != 0 || stream.EndTime != 0
+	buffer = wire.AppendFlags(buffer, stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed,
+		stream.LateDelivery != 0, stream.IsAnonymous, false, len(stream.skippedSequences) > 0, hasLifetime)
+	buffer = wire.AppendUvarints(buffer,
 		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery),
 		uint64(stream.ClosedDelivery))
 	if stream.LateDelivery != 0 {
@@ -175,14 +176,17 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 			buffer = wire.AppendUvarints(buffer, skipped.first, skipped.last)
 		}
 	}
+	if hasLifetime {
+		buffer = binary.AppendVarint(binary.AppendVarint(buffer, stream.StartTime), stream.EndTime)
+	}
 	return appendRunList(buffer, stream.Origins)
 }
 
 func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
-	var hasLateDelivery, hasFirstHosts, hasSkippedSequences bool
+	var hasLateDelivery, hasFirstHosts, hasSkippedSequences, hasLifetime bool
 	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed, &hasLateDelivery,
-		&stream.IsAnonymous, &hasFirstHosts, &hasSkippedSequences)
+		&stream.IsAnonymous, &hasFirstHosts, &hasSkippedSequences, &hasLifetime)
 	stream.FirstIndex, stream.Sequence = reader.ReadUvarint(), reader.ReadUvarint()
 	stream.LateCount = reader.ReadUvarint()
 	if version < historyFormatVersion {
@@ -206,6 +210,9 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 		for range reader.ReadCount() {
 			stream.skippedSequences = append(stream.skippedSequences, sequenceRange{reader.ReadUvarint(), reader.ReadUvarint()})
 		}
+	}
+	if hasLifetime {
+		stream.StartTime, stream.EndTime = reader.ReadVarint(), reader.ReadVarint()
 	}
 	stream.Origins = readRunList(reader)
 	return stream

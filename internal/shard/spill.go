@@ -84,7 +84,7 @@ func (t *Table) findAwaitedStreams(isPerSignal bool) map[*Stream]bool {
 	}
 	isAwaited := map[*Stream]bool{}
 	for key, stream := range t.Streams {
-		if stream.IsDeclared && !stream.IsClosed && !stream.IsAnonymous &&
+		if stream.IsDeclared && !stream.IsClosed && stream.EndTime == 0 && !stream.IsAnonymous &&
 			!newestStreams[getGroup(key)].followsSession(stream) &&
 			!slices.ContainsFunc(anonymousStreams[getGroup(key)], func(other *Stream) bool { return other.Supersedes(stream) }) {
 			isAwaited[stream] = true

@@ -39,6 +39,11 @@ type Stream struct {
 	// Origins has the progress from the batches without a declared watermark. A shared stream has only the part that it
 	// has not transferred.
 	Origins *RunList
+	// StartTime is the receive time of its first batch, or zero if that preceded model.Version060.
+	StartTime int64
+	// EndTime is when a stream with declared watermarks has ended without a closing batch, or zero. An operator has
+	// retired it if IsClosed is set, and otherwise a lifecycle fact has stated the time.
+	EndTime int64
 
 	maxIndexTime     int64
 	skippedSequences []sequenceRange // See Header.SkipsSequences.
@@ -129,6 +134,8 @@ func (t *Table) copyStream(previous *Stream, header *Header) *Stream {
 	}
 	if previous != nil {
 		stream = *previous
+	} else if header.SetsStartTime {
+		stream.StartTime = header.ReceiveTime
 	}
 	t.Streams[stream.Key] = &stream
 	return &stream
@@ -148,6 +155,7 @@ func (s *Stream) addBatch(header *Header) {
 	}
 	s.Sequence = max(s.Sequence+1, header.Sequence)
 	s.LateCount += header.LateCount
+	wasClosed := s.IsClosed
 	s.IsClosed, s.IsShared = header.IsClosed, header.IsShared
 	s.LastIndex, s.ReceiveTime, s.Delivery = header.Index, header.ReceiveTime, max(s.Delivery, header.Delivery)
 	s.maxIndexTime = max(s.maxIndexTime, header.IndexTime)
@@ -164,6 +172,15 @@ func (s *Stream) addBatch(header *Header) {
 	} else if s.Watermark > s.NewestRecordTime {
 		s.IsDelayed = false
 	}
+	if wasClosed || s.IsClosed || !s.CanEndAt(s.EndTime) {
+		s.EndTime = 0
+	}
+}
+
+// CanEndAt reports whether s is an open stream with declared watermarks that has not progressed beyond endTime. Its
+// backlog can arrive later.
+func (s *Stream) CanEndAt(endTime int64) bool {
+	return s.IsDeclared && !s.IsClosed && max(s.Watermark, s.NewestRecordTime) <= endTime+int64(MaxTimelyDelay)
 }
 
 // getWatermark returns the declared watermark of the batch, or else the estimate. The estimate is the newest record

@@ -10,7 +10,18 @@ func EncodeFlags(flags ...bool) (bitMask byte) {
 	return bitMask
 }
 
-// ReadFlags reads a result of EncodeFlags.
+// AppendFlags appends the uvarint that has bit i set if flags[i] is.
+func AppendFlags(buffer []byte, flags ...bool) []byte {
+	var bitMask uint64
+	for index, isSet := range flags {
+		if isSet {
+			bitMask |= 1 << index
+		}
+	}
+	return AppendUvarints(buffer, bitMask)
+}
+
+// ReadFlags reads a result of AppendFlags.
 func (r *Reader) ReadFlags(flags ...*bool) {
 	bitMask := r.ReadUvarint()
 	for index, flag := range flags {

@@ -1,0 +1,96 @@
+package coverage
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// originEnd is a statement, other than its closing batch, that the instance of an origin no longer runs: a lifecycle
+// fact, a staleness marker, a newer session or a retirement.
+type originEnd struct {
+	time int64 // By which it had ended. It is needed only for a stream with watermarks, or with hasBacklog.
+	// hasBacklog means that the instance was late while it still ran, so that it can have left undelivered records.
+	hasBacklog bool
+}
+
+// applyEnd decides what an end proves about the time since the origin's last progress. After a backlog, that time stays
+// unaccounted until its records arrive. Otherwise it is estimated to have none once quietTime reaches LatenessBound.
+func (s *originStatus) applyEnd(end originEnd, quietTime time.Duration) {
+	s.state, s.endTime = stateEnded, end.time
+	if end.hasBacklog {
+		s.state = stateUnaccounted
+	} else if quietTime >= LatenessBound {
+		s.markClosed()
+	}
+}
+
+func (s *originStatus) isLateAt(timeNanos int64) bool {
+	return s.lateTime != 0 && timeNanos > s.lateTime
+}
+
+// getLateTime returns originStatus.lateTime for a stream with declared watermarks. See classifyDeclaration.
+func getLateTime(stream *shard.Stream) int64 {
+	progressTime := stream.Watermark
+	if !stream.IsDelayed { // Its sender can hold the watermark back.
+		heldTime := stream.Watermark + int64(maxWatermarkAge-shard.MaxTimelyDelay)
+		if stream.Watermark == 0 {
+			heldTime = math.MaxInt64
+		}
+		progressTime = max(progressTime, min(stream.ReceiveTime, heldTime))
+	}
+	return progressTime + int64(shard.MaxTimelyDelay)
+}
+
+// findEndTime returns the earliest time by which stream is known to have ended: its EndTime, or the start of a later
+// session. The last batch of stream stands for an unknown start. The result is zero after a closing batch.
+func (s source) findEndTime(stream *shard.Stream) int64 {
+	if stream.IsClosed {
+		return stream.EndTime
+	}
+	endTime := cmp.Or(stream.EndTime, math.MaxInt64)
+	for _, other := range s {
+		// A restore gives all sessions but the newest one FirstIndex.
+		isRestoredSuccessor := other.FirstIndex == stream.FirstIndex && other.Key.Signal == stream.Key.Signal &&
+			other.StartTime > stream.StartTime && !stream.IsAnonymous
+		if other.Supersedes(stream) || isRestoredSuccessor {
+			// Sessions can overlap, so a watermark beyond that start proves nothing about later records.
+			startTime := cmp.Or(other.StartTime, stream.ReceiveTime)
+			endTime = min(endTime, max(startTime, stream.Watermark+int64(shard.MaxTimelyDelay)))
+		}
+	}
+	return endTime
+}
+
+// findEnd returns the time by which a fact or a staleness marker has ended the instance, or zero, and the time until
+// which it is known to have run.
+func (i *instanceStatus) findEnd() (endTime, ranThrough int64) {
+	if i.host.hasEndedInstance(i) {
+		endTime, ranThrough = i.host.staleTime, i.host.scrapeTime
+	}
+	if i.hasEndFact() {
+		return i.facts.endTime, max(i.facts.ranThrough, min(ranThrough, i.facts.endTime))
+	}
+	return endTime, ranThrough
+}
+
+// applyEnd ends the origins of the instance that have no declarations. If any has a backlog, all can have one.
+func (i *instanceStatus) applyEnd(endTime, ranThrough int64) {
+	end := originEnd{time: endTime}
+	for _, status := range i.listOpenOrigins() {
+		// An origin that pauses is idle, and not late, while its host goes on.
+		isIdle := status.isIdle && !status.isContinuous &&
+			max(i.host.newestTime, i.host.scrapeTime) > status.activeTime+int64(shard.MaxTimelyDelay)
+		end.hasBacklog = end.hasBacklog || i.hasStoppedEarly(status) || !isIdle && status.isLateAt(ranThrough)
+	}
+	if end.hasBacklog {
+		i.markUnaccounted()
+	}
+	for _, status := range i.statuses {
+		if status != nil && (status.isOpen() || !end.hasBacklog && !status.isFinal()) {
+			status.applyEnd(end, i.quietTime)
+		}
+	}
+}
