@@ -64,7 +64,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} groups and parts lack a replica or copy."
-          description: "Check that a spare node with the role has disk space. Restart nothing until this ends."
+          description: "Start or replace the nodes that are down, and check that a spare node with the role has disk space. Restart nothing until this ends."
       - alert: EpochstoreEpochStalled
         expr: epochstore_epoch_age_seconds > 10
         for: 1m
@@ -136,7 +136,7 @@ groups:
       - alert: EpochstoreObjectStoreUnset
         expr: >-
           (epochstore_catalog_up unless on (job, instance) epochstore_object_store_up)
-          and on (job) (epochstore_object_store_up or epochstore_tier_files{tier="cold"} > 0)
+          and on (job) (epochstore_object_store_up or epochstore_tier_files{tier="cold"} > 0 or epochstore_object_files > 0)
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -8,29 +8,6 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// Observations is what the catalog's leader knows beside the replicated state.
-type Observations struct {
-	CatalogVoters   []model.NodeID `cbor:"1,keyasint,omitempty"` // Empty if unknown.
-	CatalogLearners []model.NodeID `cbor:"2,keyasint,omitempty"`
-	// Failures has the reason of each node that sends heartbeats, but whose replicas and copies must not count.
-	Failures          map[model.NodeID]string `cbor:"3,keyasint,omitempty"`
-	CatalogVoterCount int                     `cbor:"4,keyasint,omitempty"` // See GetCatalogVoterCount.
-	// CatchingUp has the nodes whose rollups are not yet current, as after a restart or an outage.
-	CatchingUp []model.NodeID `cbor:"5,keyasint,omitempty"`
-	// DamagedCopies have failed their verification, as far as this node has been told by their holders.
-	DamagedCopies map[model.CopyID]bool `cbor:"-"`
-}
-
-// HasCatalogReplica reports whether a node is a voter or a learner of the catalog.
-func (o Observations) HasCatalogReplica(id model.NodeID) bool {
-	return slices.Contains(o.CatalogVoters, id) || slices.Contains(o.CatalogLearners, id)
-}
-
-// IsHealthy reports whether the replicas and copies of node count. node may be nil.
-func (o Observations) IsHealthy(node *Node) bool {
-	return node != nil && node.Up && !node.Lost && o.Failures[node.ID] == ""
-}
-
 // NewRunningNodeError returns the refusal to replace node, or to declare it lost, because it runs.
 func NewRunningNodeError(node *Node) error {
 	return model.Errorf(model.CodeConflict, "node name=%q is running at address=%s; drain and remove it, or stop it",
@@ -165,7 +142,7 @@ func (c *contents) describeLastCopies(node *Node, remains func(model.NodeID) boo
 
 // IsReplicatedOnHealthyNodes reports whether part has an object, or copies on two healthy nodes.
 func (s *State) IsReplicatedOnHealthyNodes(part *Part, observations Observations) bool {
-	return isReplicated(part, func(id model.NodeID) bool { return observations.IsHealthy(s.GetNode(id)) })
+	return observations.IsReplicated(part, func(id model.NodeID) bool { return observations.IsHealthy(s.GetNode(id)) })
 }
 
 func hasCopyOn(part *Part, id model.NodeID) bool {
@@ -210,10 +187,24 @@ func (s *State) DescribePendingRepair(roles Roles, observations Observations) st
 			return fmt.Sprintf("shard=%d lacks a voter", shard.ID)
 		}
 	}
+	if roles&(RoleHot|RoleWarm) == 0 {
+		return ""
+	}
+	check := copyCheck{observations: observations, quorumSize: min(s.getQuorumSize(), s.countHalfEmptyDisks())}
 	for _, part := range s.parts.local.Scan {
-		if roles&(RoleHot|RoleWarm) != 0 && len(part.Locations) > 0 && !isReplicated(part, s.isMember) {
+		if check.lacksCopy(part, s.isMember) && len(part.Locations) > 0 {
 			return fmt.Sprintf("part=%d lacks a copy", part.ID)
 		}
 	}
 	return ""
+}
+
+// countHalfEmptyDisks returns the number of nodes that certainly take a third file.
+func (c *contents) countHalfEmptyDisks() (count int) {
+	for _, node := range c.nodes {
+		if node.IsEligible(RoleHot|RoleWarm) && 2*node.Disk.UsedBytes <= node.Disk.CapacityBytes {
+			count++
+		}
+	}
+	return count
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -58,6 +59,29 @@ func TestNewMemberAwaitsOnlyTheRepairsOfItsRoles(t *testing.T) {
 	for roles, expected := range map[Roles]bool{RoleCatalog: false, RoleHot: true, RoleWarm: true} {
 		if actual := f.state.DescribePendingRepair(roles, observations); (actual != "") != expected {
 			t.Errorf("roles=%v: pending repair=%q, expected one: %t", roles.ListNames(), actual, expected)
+		}
+	}
+}
+
+func TestNewMemberAwaitsTheThirdFileOfAPartWithFiveVoters(t *testing.T) {
+	for _, testCase := range []struct {
+		voterCount int
+		usedBytes  int64
+		isPending  bool
+	}{{5, 0, true}, {3, 0, false}, {5, 90, false}} {
+		f := newRetirementFixture(t)
+		voters := []model.NodeID{1, 2, 3, 4, 5}[:testCase.voterCount]
+		for _, id := range voters {
+			node := newTestNode(id, fmt.Sprint("node-", id))
+			node.Roles, node.Disk = RoleHot, DiskUsage{CapacityBytes: 100, UsedBytes: testCase.usedBytes}
+			f.mustApply(Command{RegisterNode: node})
+		}
+		f.state.shards[0].DesiredNodes, f.state.shards[0].Voters = voters, voters
+		object := f.mustApply(Command{Reserve: &ReserveCommand{Locations: []Location{{Tier: model.Cold}}}}).Locations
+		f.mustApply(Command{Relocate: &RelocateCommand{Part: f.state.ListLocalParts()[0].ID, Add: object}})
+		f.flushPart()
+		if repair := f.state.DescribePendingRepair(RoleWarm, Observations{}); (repair != "") != testCase.isPending {
+			t.Errorf("%+v: pending repair=%q", testCase, repair)
 		}
 	}
 }

@@ -40,14 +40,9 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 		statistics.PinCount += pinsOfTenant.Count
 	}
 	isHealthy := func(id model.NodeID) bool { return observations.IsHealthy(nodes[id]) }
-	// Only the parts after the first with both an object and a file need a third file. That excludes a cluster without a
-	// bucket, and the parts of earlier releases, which are uploaded from the newest.
-	isWriteThrough := false
+	check := copyCheck{observations: observations, quorumSize: quorumSize}
 	for _, part := range parts.Scan {
-		isWriteThrough = isWriteThrough || part.HasObject() && len(part.Locations) > 1
-		intactPart := omitCopies(part, observations.DamagedCopies)
-		needsQuorum := isWriteThrough && !part.HasObject() && !part.IsMerged
-		if !isReplicated(intactPart, isHealthy) || needsQuorum && countFiles(intactPart, isHealthy) < quorumSize {
+		if check.lacksCopy(part, isHealthy) {
 			statistics.UnderReplicated++
 		}
 		if part.AwaitsUpload() {
@@ -68,12 +63,12 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 		}
 	}
 	for _, shard := range shards {
-		if countNodes(shard.Voters, isHealthy) < shard.GetVoterCount() {
+		if observations.CountShardVoters(shard, nodes) < observations.GetShardVoterCount(shard) {
 			statistics.UnderReplicated++
 		}
 	}
-	if voters := observations.CatalogVoters; len(voters) > 0 &&
-		countNodes(voters, isHealthy) < observations.GetCatalogVoterCount() {
+	if len(observations.CatalogVoters) > 0 &&
+		observations.CountCatalogVoters(nodes) < observations.GetCatalogVoterCount() {
 		statistics.UnderReplicated++
 	}
 	return statistics
@@ -84,19 +79,18 @@ func (u *TierUsage) add(part *Part) {
 	u.Files += 1 + part.Listed.Files
 }
 
-func countFiles(part *Part, isUsable func(model.NodeID) bool) (count int) {
-	for _, location := range part.Locations {
-		if isUsable(location.Node) {
-			count++
-		}
-	}
-	return count
+// copyCheck finds the parts with too few copies. It must see them in the order of their IDs.
+type copyCheck struct {
+	observations Observations
+	quorumSize   int
+	// Only the parts after the first with both an object and a file need quorumSize files. That excludes a cluster
+	// without a bucket, and the parts of earlier releases, which are uploaded from the newest.
+	isWriteThrough bool
 }
 
-func omitCopies(part *Part, copies map[model.CopyID]bool) *Part {
-	isOmitted := func(location Location) bool { return copies[location.Copy] }
-	if !slices.ContainsFunc(part.Locations, isOmitted) {
-		return part
-	}
-	return &Part{Locations: slices.DeleteFunc(slices.Clone(part.Locations), isOmitted)}
+func (c *copyCheck) lacksCopy(part *Part, isCounted func(model.NodeID) bool) bool {
+	c.isWriteThrough = c.isWriteThrough || part.HasObject() && len(part.Locations) > 1
+	needsQuorum := c.isWriteThrough && !part.HasObject() && !part.IsMerged
+	return !c.observations.IsReplicated(part, isCounted) ||
+		needsQuorum && c.observations.CountFiles(part, isCounted) < c.quorumSize
 }

@@ -9,6 +9,12 @@ const (
 // GetCatalogVoterCount returns the number of voters that the catalog should have.
 func (o Observations) GetCatalogVoterCount() int { return max(o.CatalogVoterCount, MinVoterCount) }
 
+// GetShardVoterCount returns the number of voters that shard should have. It exceeds Shard.GetVoterCount if the shard
+// was created or enlarged while members were down.
+func (o Observations) GetShardVoterCount(shard *Shard) int {
+	return max(o.ShardVoterCount, shard.GetVoterCount())
+}
+
 // GetVoterCount returns the number of voters that the shard should have.
 func (s *Shard) GetVoterCount() int { return max(len(s.DesiredNodes), MinVoterCount) }
 

@@ -31,6 +31,7 @@ type leader struct {
 	// catalogMembers is the membership toward which the catalog's own group is being reconfigured.
 	catalogMembers    []model.NodeID
 	catalogVoterCount atomic.Int64 // The length that catalogMembers should have.
+	shardVoterCount   atomic.Int64 // The number of voters that each shard should have.
 	zones             placement.ZoneMonitor
 
 	// barrierSlot is held while a barrier commits. It guards confirmedBarrier, the number of the last that did.
@@ -174,6 +175,7 @@ func (l *leader) observeLocked() catalog.Observations {
 	observations := catalog.Observations{
 		CatalogVoters: listPeerIDs(status.Voters), CatalogLearners: listPeerIDs(status.Learners),
 		Failures: map[model.NodeID]string{}, CatalogVoterCount: int(l.catalogVoterCount.Load()),
+		ShardVoterCount: int(l.shardVoterCount.Load()),
 	}
 	for id, last := range l.heartbeats {
 		if last.failure != "" && time.Since(last.receivedAt) < 2*livenessTimeout { // Later the node is down.

@@ -53,6 +53,7 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 	cluster, shards := l.replica.state.GetCluster(), l.replica.state.ListShards()
 	current := make([][]model.NodeID, l.replica.state.GetTargetShardCount())
 	options.MoveLimit = rebalanceMoveLimit
+	l.shardVoterCount.Store(int64(options.VoterCount))
 	for index, shard := range shards {
 		current[index], options.Leaders = shard.DesiredNodes, append(options.Leaders, shard.Leader)
 		if !haveSameNodes(shard.Voters, shard.DesiredNodes) {

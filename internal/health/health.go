@@ -17,7 +17,8 @@ const (
 	// maxReportAge is the freshness promise: a shard that reports less often delays acknowledged data beyond it.
 	maxReportAge       = 10 * time.Second
 	maxListedNameCount = 8
-	failedZoneAction   = " One of five voters stays in a zone that is down, until its nodes are drained or declared lost."
+	zoneLimitAction    = " A zone gets at most two of five voters, so some can stay on nodes that are down, until " +
+		"those are drained or declared lost."
 )
 
 // Inputs is the state that Assess examines.
@@ -31,6 +32,7 @@ type Inputs struct {
 	Observations catalog.Observations
 	Failures     map[string]NodeFailures // By node name.
 	HasColdData  bool                    // Some part has only an object.
+	HasObjects   bool                    // Some live part has an object.
 	// InitialNodeCount is the number of nodes that the cluster needs before it creates its shards.
 	InitialNodeCount int
 	EarlyClockJump   time.Duration // See catalog.State.GetEarlyClockJump.
@@ -38,53 +40,50 @@ type Inputs struct {
 
 // NodeFailures has the error messages that only a node itself knows. Each is empty if there is no failure.
 type NodeFailures struct {
-	ObjectStore      string            `cbor:"1,keyasint,omitempty"`  // Of the probe.
-	Backlog          string            `cbor:"2,keyasint,omitempty"`  // Of a batch that is refused because of the unflushed ones.
-	LacksObjectStore bool              `cbor:"10,keyasint,omitempty"` // None is configured.
-	Keys             string            `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
-	Replicas         string            `cbor:"12,keyasint,omitempty"` // Why they do not count, which a leader of 0.3.0 does not relay.
-	Certificate      string            `cbor:"19,keyasint,omitempty"` // The expiry of node_tls.
-	CertificateFiles string            `cbor:"40,keyasint,omitempty"` // Of reloading one, or the expiry of tls.
-	IdentityProvider string            `cbor:"41,keyasint,omitempty"` // Of reading its keys.
-	Audit            string            `cbor:"42,keyasint,omitempty"` // Of spooling or storing its records.
-	Storage          StorageFailures   `cbor:"20,keyasint,omitempty"`
-	Rejoining        RejoiningReplicas `cbor:"30,keyasint,omitzero"`
-	Unreachable      string            `cbor:"-"` // Of the call for this value.
-}
-
-// RejoiningReplicas names the replicas of a node that have restarted and cannot vote yet.
-type RejoiningReplicas struct {
-	HasCatalog bool            `cbor:"1,keyasint,omitempty"`
-	Shards     []model.ShardID `cbor:"2,keyasint,omitempty"`
+	ObjectStore      string                    `cbor:"1,keyasint,omitempty"`  // Of the probe.
+	Backlog          string                    `cbor:"2,keyasint,omitempty"`  // Of a batch, because of unflushed ones.
+	LacksObjectStore bool                      `cbor:"10,keyasint,omitempty"` // None is configured.
+	Keys             string                    `cbor:"11,keyasint,omitempty"` // Of loading the keys file.
+	Replicas         string                    `cbor:"12,keyasint,omitempty"` // Why they do not count.
+	Certificate      string                    `cbor:"19,keyasint,omitempty"` // The expiry of node_tls.
+	CertificateFiles string                    `cbor:"40,keyasint,omitempty"` // Of reloading one, or the expiry of tls.
+	IdentityProvider string                    `cbor:"41,keyasint,omitempty"` // Of reading its keys.
+	Audit            string                    `cbor:"42,keyasint,omitempty"` // Of spooling or storing its records.
+	Storage          StorageFailures           `cbor:"20,keyasint,omitempty"`
+	Rejoining        catalog.RejoiningReplicas `cbor:"30,keyasint,omitzero"`
+	// ObjectStoreAge is the time since the start of the failure in ObjectStore, or else since the last successful
+	// probe.
+	ObjectStoreAge time.Duration `cbor:"31,keyasint,omitempty"`
+	Unreachable    string        `cbor:"-"` // Of the call for this value.
 }
 
 type assessment struct {
 	client.Health
 
-	nodes     map[model.NodeID]*catalog.Node // Those that are up and reachable.
-	isHealthy map[model.NodeID]bool          // The nodes whose replicas and copies count.
+	nodes        map[model.NodeID]*catalog.Node // Those that are up and reachable.
+	observations catalog.Observations           // See AddReports.
 	// hasPartWithoutFile means that only its object can supply some hot or warm part.
 	hasPartWithoutFile bool
-	rejoining          map[model.NodeID]RejoiningReplicas
 }
 
 // Assess returns the health of a cluster, with its critical problems first.
 func Assess(inputs Inputs) client.Health {
 	a := assessment{
-		Health: client.Health{Safe: true, Readable: true, Writable: true, Problems: []client.Problem{}},
-		nodes:  map[model.NodeID]*catalog.Node{}, isHealthy: map[model.NodeID]bool{},
-		rejoining: map[model.NodeID]RejoiningReplicas{},
+		Health:       client.Health{Readable: true, Writable: true, Problems: []client.Problem{}},
+		nodes:        map[model.NodeID]*catalog.Node{},
+		observations: AddReports(inputs.Observations, inputs.Nodes, inputs.Failures),
 	}
 	a.assessNodes(inputs)
-	a.assessCatalog(inputs.Observations.CatalogVoters, inputs.Observations.GetCatalogVoterCount())
+	a.assessCatalog()
 	a.assessInitialization(inputs)
 	a.assessEpochs(inputs)
 	a.assessShards(inputs.Shards, inputs.Epoch)
 	a.assessBacklogs(inputs)
-	a.assessParts(inputs.Parts, ListDamagedCopies(inputs.Failures))
+	a.assessParts(inputs.Parts)
 	a.assessStorage(inputs)
 	a.assessObjectStore(inputs)
 	a.assessKeys(inputs)
+	a.Safe = a.isSafe(inputs)
 	slices.SortStableFunc(a.Problems, func(left, right client.Problem) int {
 		return strings.Compare(left.Severity, right.Severity)
 	})
@@ -127,8 +126,7 @@ func (a *assessment) assessNodes(inputs Inputs) {
 			unreachableNames = append(unreachableNames, fmt.Sprintf("%s (%s)", node.Name, failure))
 			continue
 		}
-		a.nodes[node.ID], a.isHealthy[node.ID] = node, inputs.Observations.IsHealthy(node) && replicaFailure == ""
-		a.rejoining[node.ID] = inputs.Failures[node.Name].Rejoining
+		a.nodes[node.ID] = node
 		if node.Disk.IsFull() {
 			fullNames = append(fullNames, node.Name)
 		} else if node.Disk.Pressure {
@@ -138,8 +136,8 @@ func (a *assessment) assessNodes(inputs Inputs) {
 	const diskAction = "Add disk space or nodes, or shorten tiers.hot and tiers.warm. Check that the object " +
 		"store works."
 	a.addProblem(client.SeverityWarning, "node_down", downNames, "Nodes that are down: %s.",
-		"Start them; one that runs has a hung disk or no contact. Once the data is safe, remove any that is "+
-			`permanently lost with "epochstore admin remove".`)
+		"Start them; one that runs has a hung disk or no contact. Replace any that is permanently lost under its "+
+			`name, or give it up with "epochstore admin declare-lost".`)
 	a.addProblem(client.SeverityCritical, "node_unreachable", unreachableNames,
 		"Nodes that are up, but that this node cannot reach: %s.",
 		"Check their --advertise-host and certificates, and the network.")
@@ -153,26 +151,14 @@ func (a *assessment) assessNodes(inputs Inputs) {
 		"Nodes whose disk is over 85%% full: %s.", diskAction)
 }
 
-func (a *assessment) countHealthyNodes(ids []model.NodeID) int {
-	return len(slices.DeleteFunc(slices.Clone(ids), func(id model.NodeID) bool { return !a.isHealthy[id] }))
-}
-
-// countUsableVoters returns the number of voters that are healthy and can vote.
-func (a *assessment) countUsableVoters(voters []model.NodeID, isRejoining func(RejoiningReplicas) bool) int {
-	return a.countHealthyNodes(slices.DeleteFunc(slices.Clone(voters), func(id model.NodeID) bool {
-		return isRejoining(a.rejoining[id])
-	}))
-}
-
-func (a *assessment) assessCatalog(voters []model.NodeID, expectedCount int) {
-	count := a.countUsableVoters(voters, func(replicas RejoiningReplicas) bool { return replicas.HasCatalog })
-	if len(voters) > 0 && count < expectedCount {
+func (a *assessment) assessCatalog() {
+	count, expectedCount := a.observations.CountCatalogVoters(a.nodes), a.observations.GetCatalogVoterCount()
+	if len(a.observations.CatalogVoters) > 0 && count < expectedCount {
 		a.addProblem(client.SeverityWarning, "catalog_under_replicated",
 			[]string{fmt.Sprint(count, " of ", expectedCount)},
 			"Usable voters of the catalog: %s. Without a majority, every read stops.",
 			"It gets a new replica after cluster.replacement_delay if a catalog node is free; otherwise add one."+
-				failedZoneAction,
-			&a.Safe)
+				zoneLimitAction)
 	}
 }
 
@@ -204,7 +190,7 @@ func (a *assessment) assessEpochs(inputs Inputs) {
 func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch) {
 	var withoutQuorum, underReplicated, withFullDisk, withoutReport []string
 	for _, shard := range shards {
-		if shard.IsPending() && shard.Leader == 0 { // It has not reported its voters yet.
+		if isUnreported(shard) {
 			continue
 		}
 		name := fmt.Sprint(shard.ID)
@@ -215,9 +201,9 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 			withoutQuorum = append(withoutQuorum, name)
 			continue
 		}
-		isRejoining := func(replicas RejoiningReplicas) bool { return slices.Contains(replicas.Shards, shard.ID) }
-		if count := a.countUsableVoters(shard.Voters, isRejoining); count < shard.GetVoterCount() {
-			underReplicated = append(underReplicated, fmt.Sprintf("%s (%d of %d)", name, count, shard.GetVoterCount()))
+		expectedCount := a.observations.GetShardVoterCount(shard)
+		if count := a.observations.CountShardVoters(shard, a.nodes); count < expectedCount {
+			underReplicated = append(underReplicated, fmt.Sprintf("%s (%d of %d)", name, count, expectedCount))
 		}
 		if leader := a.nodes[shard.Leader]; (leader != nil && leader.Disk.IsFull()) ||
 			shard.LacksDiskSpace(func(id model.NodeID) *catalog.Node { return a.nodes[id] }) {
@@ -229,7 +215,7 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 	}
 	a.addProblem(client.SeverityCritical, "no_quorum", withoutQuorum,
 		"Shards without a quorum refuse batches, and their newest data can be on one machine only: %s.",
-		"Start the nodes that are down with their disks. Do not remove them.", &a.Safe, &a.Writable)
+		"Start the nodes that are down with their disks. Do not remove them.", &a.Writable)
 	a.addProblem(client.SeverityCritical, "ingest_refused", withFullDisk,
 		"Shards that refuse batches because of full disks: %s.", "Free disk space. Senders retry.", &a.Writable)
 	a.addProblem(client.SeverityCritical, "shard_stalled", withoutReport,
@@ -238,7 +224,7 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 	a.addProblem(client.SeverityWarning, "shard_under_replicated", underReplicated,
 		"Shards with too few usable voters: %s. Without a majority, a shard stops.",
 		"They get a new replica after cluster.replacement_delay if a hot node is free; otherwise add one."+
-			failedZoneAction, &a.Safe)
+			zoneLimitAction)
 }
 
 func (a *assessment) assessBacklogs(inputs Inputs) {
@@ -255,24 +241,18 @@ func (a *assessment) assessBacklogs(inputs Inputs) {
 		"Add disk space or hot nodes. Senders retry.", &a.Writable)
 }
 
-func (a *assessment) assessParts(parts []*catalog.Part, damagedCopies map[model.CopyID]bool) {
+func (a *assessment) assessParts(parts []*catalog.Part) {
 	var partCounts [2]int // By the number of reachable copies.
+	isReachable := func(id model.NodeID) bool { return a.nodes[id] != nil }
 	for _, part := range parts {
-		var holders []model.NodeID
-		hasObject := part.HasObject()
-		for _, location := range part.Locations {
-			if a.nodes[location.Node] != nil && !damagedCopies[location.Copy] &&
-				!slices.Contains(holders, location.Node) {
-				holders = append(holders, location.Node)
-			}
-		}
+		hasFile := a.observations.CountFiles(part, isReachable) > 0
 		switch {
-		case hasObject && len(holders) == 0 && !part.IsMerged:
+		case part.IsMerged: // Pinned and recent epochs read every other part that has ended.
+		case !hasFile && a.observations.HasUsableObject(part):
 			a.hasPartWithoutFile = true
-		case hasObject || part.IsMerged: // Pinned and recent epochs read every other part that has ended.
-		case len(holders) == 0:
+		case !hasFile:
 			partCounts[0]++
-		case a.countHealthyNodes(holders) < len(partCounts):
+		case !a.observations.IsReplicated(part, a.isHealthy):
 			partCounts[1]++
 		}
 	}
@@ -284,11 +264,11 @@ func (a *assessment) assessParts(parts []*catalog.Part, damagedCopies map[model.
 	}
 	a.addProblem(client.SeverityCritical, "part_unreachable", describeCount(partCounts[0]),
 		"Number of parts without a reachable copy: %s. Reads that need one fail.",
-		"Start the nodes that are down with their disks. Removing them loses these parts.", &a.Safe, &a.Readable)
+		"Start the nodes that are down with their disks. Removing them loses these parts.", &a.Readable)
 	a.addProblem(client.SeverityWarning, "part_under_replicated", describeCount(partCounts[1]),
 		"Number of parts with one reachable copy: %s.",
-		"They are copied after cluster.replacement_delay if another node has space. Stop no other node until then.",
-		&a.Safe)
+		"They are copied after cluster.replacement_delay if another node has space. An object counts only while the "+
+			"bucket works. Stop no other node until then.")
 }
 
 func (a *assessment) assessObjectStore(inputs Inputs) {
@@ -296,12 +276,16 @@ func (a *assessment) assessObjectStore(inputs Inputs) {
 	var failure string
 	isConfigured := HasObjectStore(inputs.Failures)
 	for _, node := range inputs.Nodes {
-		if message := inputs.Failures[node.Name].ObjectStore; message != "" {
-			names, failure = append(names, node.Name), message
-		} else if inputs.Failures[node.Name].LacksObjectStore && inputs.HasColdData {
+		switch report := inputs.Failures[node.Name]; {
+		case report.ObjectStore != "":
+			names, failure = append(names, node.Name), report.ObjectStore
+		case !report.LacksObjectStore:
+		case inputs.HasColdData:
 			names, failure = append(names, node.Name), "the cold tier has data, but object_store.url is not set"
-		} else if inputs.Failures[node.Name].LacksObjectStore && isConfigured {
+		case isConfigured:
 			names, failure = append(names, node.Name), "object_store.url is set only on other nodes"
+		case inputs.HasObjects:
+			names, failure = append(names, node.Name), "parts have objects, but object_store.url is not set"
 		}
 	}
 	var violatedProperties []*bool
@@ -338,5 +322,5 @@ func (a *assessment) assessKeys(inputs Inputs) {
 	a.addProblem(client.SeverityCritical, "keys_file", failures, "Nodes that cannot load their keys file: %s.",
 		"Correct its content, owner and mode. Until then, new keys fail and deleted ones can still work.")
 	a.addProblem(client.SeverityCritical, "node_certificate", expiries, "Nodes that cannot make a new connection: %s.",
-		"Renew the files of security.node_tls. The nodes reload them.", &a.Safe)
+		"Renew the files of security.node_tls. The nodes reload them.")
 }

@@ -80,7 +80,7 @@ func TestAssess(t *testing.T) {
 			"replicas that cannot vote", func(inputs *Inputs) {
 				inputs.Observations.CatalogVoters = []model.NodeID{1, 2, 3}
 				inputs.Failures = map[string]NodeFailures{
-					"a": {Rejoining: RejoiningReplicas{HasCatalog: true, Shards: []model.ShardID{0}}},
+					"a": {Rejoining: catalog.RejoiningReplicas{HasCatalog: true, Shards: []model.ShardID{0}}},
 				}
 			},
 			[3]bool{false, true, true}, []string{"catalog_under_replicated", "shard_under_replicated"},
@@ -107,7 +107,9 @@ func TestAssess(t *testing.T) {
 		},
 		{
 			"cold data without an object store",
-			func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"b": {LacksObjectStore: true}} },
+			func(inputs *Inputs) {
+				inputs.Failures = map[string]NodeFailures{"a": {}, "b": {LacksObjectStore: true}}
+			},
 			[3]bool{true, false, true}, []string{"object_store"},
 		},
 		{
@@ -133,7 +135,10 @@ func TestAssess(t *testing.T) {
 		},
 		{
 			"object store",
-			func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"b": {ObjectStore: "denied"}} },
+			func(inputs *Inputs) {
+				refused := NodeFailures{ObjectStore: "denied", ObjectStoreAge: time.Minute}
+				inputs.Failures = map[string]NodeFailures{"a": {}, "b": refused}
+			},
 			[3]bool{true, false, true}, []string{"object_store"},
 		},
 	}

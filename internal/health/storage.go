@@ -25,6 +25,8 @@ type StorageFailures struct {
 	LacksBucketMajority bool `cbor:"8,keyasint,omitempty"`
 	// HasBucketVersioning is the bucket's last answer to this node. It is nil before the first one.
 	HasBucketVersioning *bool `cbor:"9,keyasint,omitempty"`
+	// LacksObjects means that the node has found none of the cluster's objects at the location that most nodes use.
+	LacksObjects bool `cbor:"30,keyasint,omitempty"`
 }
 
 // DescribeVersioning returns client.ObjectStoreStatus.Versioning from the reports of all nodes.
@@ -87,7 +89,7 @@ func (a *assessment) assessStorage(inputs Inputs) {
 	slices.Sort(damagedObjects)
 	a.addProblem(client.SeverityCritical, "object_damaged", slices.Compact(damagedObjects),
 		"Objects that are missing or corrupt: %s. Reads that need one fail.",
-		"Restore them from a version or a replica of the bucket.", &a.Safe, &a.Readable)
+		"Restore them from a version or a replica of the bucket.", &a.Readable)
 	a.addProblem(client.SeverityCritical, "backup_failing", backupFailures, "The catalog backup fails on %s.",
 		"Remove the cause. Until then, a restore lacks the newer data, and no object is deleted.")
 	a.addProblem(client.SeverityWarning, "copy_damaged", damagedNodes, "Nodes with damaged part files: %s.",

@@ -18,7 +18,8 @@ const (
 func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailures, _ error) {
 	failures.LacksObjectStore = n.objectMonitor.Client == nil
 	if n.objectMonitor.Client != nil {
-		if err := n.objectMonitor.GetFailure(); err != nil {
+		var err error
+		if failures.ObjectStoreAge, err = n.objectMonitor.GetState(); err != nil {
 			failures.ObjectStore = err.Error()
 		}
 	}

@@ -60,12 +60,14 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 	observations.DamagedCopies = health.ListDamagedCopies(map[string]health.NodeFailures{
 		n.options.Name: {Storage: storageFailures},
 	})
+	observations.IsBucketUnusable = n.mover.IsBucketMissing() // This node's own failures can have a local cause.
 	statistics := state.ComputeObservedStatistics(observations)
 	for tier, usage := range statistics.Tiers {
 		labels := prometheus.Labels{"tier": model.Tier(tier).String()}
 		emit("tier_bytes", "Size of one copy of each live part.", float64(usage.Bytes), labels)
 		emit("tier_files", "Number of live parts.", float64(usage.Files), labels)
 	}
+	emit("object_files", "Number of live parts with an object.", float64(statistics.Objects.Files), nil)
 	emit("pinned_only_bytes", "Size of the superseded parts that pins retain.",
 		float64(statistics.PinnedOnlyBytes), nil)
 	emit("snapshots", "Number of pins.", float64(statistics.PinCount), nil)

@@ -20,8 +20,11 @@ func (n *node) deleteRetiredState(ctx context.Context) error {
 			continue
 		}
 		delay = retiredStatePollInterval
-		err := n.store.AdoptRetiredFiles(ctx, n.directory.listRetiredPartFiles(), n.control.GetObservations())
-		if err == nil && n.checkReady() == nil && n.control.ComputeStatistics().UnderReplicated == 0 {
+		observations := n.control.GetObservations()
+		observations.IsBucketUnusable = n.objectMonitor.Client == nil || n.objectMonitor.GetFailure() != nil
+		err := n.store.AdoptRetiredFiles(ctx, n.directory.listRetiredPartFiles(), observations)
+		if err == nil && n.checkReady() == nil &&
+			n.control.State().ComputeObservedStatistics(observations).UnderReplicated == 0 {
 			err = n.directory.deleteRetiredState()
 		}
 		if err != nil && ctx.Err() == nil {

@@ -17,6 +17,8 @@ import (
 const (
 	probeKeyPrefix = "probes/"
 	probeInterval  = 30 * time.Second
+	// failedProbeInterval replaces it after a failure, during which no object counts as a copy.
+	failedProbeInterval = 5 * time.Second
 	// accessCheckTimeout bounds the delay that an unreachable store adds to the start of a node.
 	accessCheckTimeout = 2 * time.Second
 )
@@ -64,8 +66,15 @@ type Monitor struct {
 	Client *Client
 	// CheckLocation is optional. Its error, that Client has another location than the cluster, fails a probe.
 	CheckLocation func(context.Context) error
-	failure       atomic.Pointer[error]
+	result        atomic.Pointer[probeResult]
 	hasVersioning atomic.Pointer[bool]
+}
+
+// probeResult is the outcome of the last probe.
+type probeResult struct {
+	err error
+	// time is the start of the last successful probe, or else the end of the first of the consecutive failed ones.
+	time time.Time
 }
 
 // Run probes until ctx ends, and calls reportFailure when the probes start to fail.
@@ -77,14 +86,20 @@ func (m *Monitor) Run(ctx context.Context, reportFailure func(error)) {
 				m.hasVersioning.Store(&isEnabled)
 			}
 		})
-		err := m.probe(ctx)
-		if err == nil {
-			m.failure.Store(nil)
-		} else if ctx.Err() == nil && m.failure.Swap(&err) == nil {
+		startTime, interval := time.Now(), failedProbeInterval
+		switch previous, err := m.result.Load(), m.probe(ctx); {
+		case err == nil:
+			m.result.Store(&probeResult{time: startTime})
+			interval = probeInterval
+		case ctx.Err() != nil:
+		case previous != nil && previous.err != nil:
+			m.result.Store(&probeResult{err: err, time: previous.time})
+		default:
+			m.result.Store(&probeResult{err: err, time: time.Now()})
 			reportFailure(err)
 		}
 		group.Wait()
-		_ = admission.Sleep(ctx, probeInterval) // The loop's condition handles the end of ctx.
+		_ = admission.Sleep(ctx, interval) // The loop's condition handles the end of ctx.
 	}
 }
 
@@ -99,13 +114,25 @@ func (m *Monitor) probe(ctx context.Context) error {
 
 // GetFailure returns the error of the last probe or of a current outage, or nil.
 func (m *Monitor) GetFailure() error {
-	if failure := m.failure.Load(); failure != nil {
-		return *failure
-	}
-	for _, target := range m.Client.endpoints {
-		if cause := target.lastError.Load(); cause != nil && target.outage.isActive(time.Now()) {
-			return model.Errorf(model.CodeUnavailable, "all requests to object store host=%s fail: %v", target.host, *cause)
+	_, err := m.GetState()
+	return err
+}
+
+// GetState returns GetFailure, and how long ago that failure was first seen or else the last successful probe began.
+// Before the first result, that age is a year.
+func (m *Monitor) GetState() (age time.Duration, _ error) {
+	age = 365 * model.Day
+	if result := m.result.Load(); result != nil {
+		if age = time.Since(result.time); result.err != nil {
+			return age, result.err
 		}
 	}
-	return nil
+	for _, target := range m.Client.endpoints {
+		if cause, duration := target.lastError.Load(), target.outage.getDuration(time.Now()); cause != nil &&
+			duration > OutageDelay {
+			return duration - OutageDelay, model.Errorf(model.CodeUnavailable,
+				"all requests to object store host=%s fail: %v", target.host, *cause)
+		}
+	}
+	return age, nil
 }

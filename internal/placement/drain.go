@@ -33,6 +33,13 @@ func ListDrainBlockers(
 		tooFewNodes, "its shard replicas need", catalog.MinVoterCount, "hot", countEligible(catalog.RoleHot))
 	addIf(drainingNode.Roles&catalog.RoleCatalog != 0 && countEligible(catalog.RoleCatalog) < catalog.MinVoterCount,
 		tooFewNodes, "its catalog replica needs", catalog.MinVoterCount, "catalog", countEligible(catalog.RoleCatalog))
+	hasLargeShard := slices.ContainsFunc(shards, func(shard *catalog.Shard) bool {
+		return shard.GetVoterCount() > catalog.MinVoterCount
+	})
+	addIf(hasLargeShard && lacksRunningNodes(nodes, catalog.RoleHot) ||
+		drainingNode.Roles&catalog.RoleCatalog != 0 && lacksRunningNodes(nodes, catalog.RoleCatalog),
+		"groups with more than %d voters lack a running node for its replicas; start the nodes that are down, "+
+			"drain them too, or add one", catalog.MinVoterCount)
 	stalledCount := countMatches(shards, func(shard *catalog.Shard) bool {
 		return 2*countMatches(shard.Voters, isUp) <= len(shard.Voters)
 	})
@@ -63,6 +70,17 @@ func ListDrainBlockers(
 	})
 	addIf(unreadableCount > 0, "%d of its parts have no copy on a node that is up; start the node", unreadableCount)
 	return blockers
+}
+
+// lacksRunningNodes reports whether groups with more than catalog.MinVoterCount voters need a node that is down.
+func lacksRunningNodes(nodes []*catalog.Node, role catalog.Roles) bool {
+	voterCount := ComputeVoterCount(nodes, role)
+	zoneLimit := getZoneLimit(len(countNodesByZone(nodes, role)), voterCount)
+	runningNodes := slices.DeleteFunc(slices.Clone(nodes), func(node *catalog.Node) bool {
+		return !node.IsEligible(role)
+	})
+	return voterCount > catalog.MinVoterCount &&
+		computeCapacity(countNodesByZone(runningNodes, role), zoneLimit) < voterCount
 }
 
 func countMatches[Element any](elements []Element, isMatch func(Element) bool) (count int) {

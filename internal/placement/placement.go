@@ -50,6 +50,7 @@ type planner struct {
 	candidates      []*plannedNode
 	groups          []group
 	zoneRepairLimit int
+	zoneLimit       int // See getZoneLimit.
 }
 
 // PlaceGroups returns the desired members of each group, preferred leader first, given the current ones. It replaces
@@ -90,6 +91,7 @@ func newPlanner(nodes []*catalog.Node, groups [][]model.NodeID, options Options)
 		}
 	}
 	p.zoneRepairLimit = 1 + len(p.candidates)/nodesPerZoneRepair
+	p.zoneLimit = getZoneLimit(len(countNodesByZone(nodes, options.Role)), options.VoterCount)
 	for index, ids := range groups {
 		var members group
 		for _, id := range ids {
@@ -139,10 +141,11 @@ func (g group) omitMember(node *plannedNode) group {
 	return g.omitMembers(func(member *plannedNode) bool { return member == node })
 }
 
-// chooseCandidate returns the best node that is not in excludedNodes to join peers, or nil.
+// chooseCandidate returns the best node that is not in excludedNodes, and whose zone has room, to join peers, or nil.
 func (p *planner) chooseCandidate(peers, excludedNodes group) (best *plannedNode) {
 	for _, node := range p.candidates {
-		if !slices.Contains(excludedNodes, node) && (best == nil || peers.compareCosts(node, best) < 0) {
+		if !slices.Contains(excludedNodes, node) && peers.countZonePeers(node) < p.zoneLimit &&
+			(best == nil || peers.compareCosts(node, best) < 0) {
 			best = node
 		}
 	}
@@ -164,7 +167,9 @@ func (p *planner) repairGroup(members group) group {
 	if len(failedMembers) > 0 && voterCount == catalog.MaxVoterCount {
 		usableCount--
 	}
-	if len(newMembers) < usableCount && len(newMembers)+len(failedMembers) == voterCount && len(members) == voterCount {
+	isZoneRepair := len(newMembers) < usableCount && len(newMembers)+len(failedMembers) == voterCount &&
+		len(members) == voterCount && p.chooseCandidate(newMembers, newMembers) != nil
+	if isZoneRepair {
 		if p.zoneRepairLimit == 0 || p.options.DelaysZoneRepair {
 			return members
 		}
@@ -177,13 +182,34 @@ func (p *planner) repairGroup(members group) group {
 		}
 		newMembers = append(newMembers, candidate)
 	}
-	// A member without a replacement stays, because its node can restart.
-	for _, member := range slices.Concat(slices.SortedFunc(slices.Values(failedMembers), members.compareCosts), members) {
-		if len(newMembers) < voterCount && !slices.Contains(newMembers, member) {
-			newMembers = append(newMembers, member)
+	return newMembers.keepMembers(members, voterCount)
+}
+
+// keepMembers completes g with the former members that have no replacement: first those that still vote, and then those
+// that can restart, in the zones with the fewest members.
+func (g group) keepMembers(formerMembers group, voterCount int) group {
+	for len(g) < voterCount {
+		remaining := formerMembers.omitMembers(func(member *plannedNode) bool { return slices.Contains(g, member) })
+		if len(remaining) == 0 {
+			break
 		}
+		g = append(g, slices.MinFunc(remaining, func(a, b *plannedNode) int {
+			return cmp.Or(a.getRemovalRank()-b.getRemovalRank(), g.countZonePeers(a)-g.countZonePeers(b))
+		}))
 	}
-	return newMembers
+	return g
+}
+
+// getRemovalRank orders the members that must leave. The lowest rank leaves last.
+func (n *plannedNode) getRemovalRank() int {
+	switch {
+	case !n.Lost:
+		return 0
+	case !n.Draining:
+		return 1
+	default:
+		return 2
+	}
 }
 
 // chooseSurplusMember returns a member that is down, or else the least suitable one.

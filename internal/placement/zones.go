@@ -20,19 +20,15 @@ const (
 	maxRepairDelay, minIdleTime = 5 * time.Minute, time.Minute
 )
 
-// ComputeVoterCount returns catalog.MaxVoterCount if the nodes with role can hold as many voters, and otherwise
-// catalog.MinVoterCount. While the fifth node is lost or draining, it returns four: that keeps the quorum, so a
-// restarted replica still waits for no single voter.
+// ComputeVoterCount returns catalog.MaxVoterCount if the members with role can hold as many voters, and otherwise
+// catalog.MinVoterCount. Members that are down count, so only an operator lowers the result. While the fifth node is
+// draining, it returns four if the zones allow that: the quorum stays, so a restarted replica waits for no single
+// voter.
 func ComputeVoterCount(nodes []*catalog.Node, role catalog.Roles) int {
-	usableCounts := map[string]int{} // By zone.
-	for _, node := range nodes {
-		if canStay(node, role) {
-			usableCounts[node.Zone]++
-		}
-	}
 	if countMatches(nodes, func(node *catalog.Node) bool { return node.Roles&role != 0 }) >= catalog.MaxVoterCount {
+		nodeCounts := countNodesByZone(nodes, role)
 		for voterCount := catalog.MaxVoterCount; voterCount > catalog.MinVoterCount; voterCount-- {
-			if canHoldVoters(usableCounts, voterCount) {
+			if computeCapacity(nodeCounts, getZoneLimit(len(nodeCounts), voterCount)) >= voterCount {
 				return voterCount
 			}
 		}
@@ -40,16 +36,32 @@ func ComputeVoterCount(nodes []*catalog.Node, role catalog.Roles) int {
 	return catalog.MinVoterCount
 }
 
-// canHoldVoters requires, from minZoneCount zones, that a majority outlasts the loss of any zone, as one of three would.
-func canHoldVoters(nodeCountsByZone map[string]int, voterCount int) bool {
-	capacity := 0
-	for _, nodeCount := range nodeCountsByZone {
-		if len(nodeCountsByZone) >= minZoneCount {
-			nodeCount = min(nodeCount, (voterCount-1)/2)
+// countNodesByZone counts the nodes with role that are not draining.
+func countNodesByZone(nodes []*catalog.Node, role catalog.Roles) map[string]int {
+	nodeCounts := map[string]int{}
+	for _, node := range nodes {
+		if !node.Draining && node.Roles&role != 0 {
+			nodeCounts[node.Zone]++
 		}
-		capacity += nodeCount
 	}
-	return capacity >= voterCount
+	return nodeCounts
+}
+
+// getZoneLimit returns the number of voters that one zone can have. From minZoneCount zones, a majority outlasts the
+// loss of any. A group of three has no limit, because two running voters tolerate no failure at all.
+func getZoneLimit(zoneCount, voterCount int) int {
+	if zoneCount < minZoneCount || voterCount <= catalog.MinVoterCount {
+		return voterCount
+	}
+	return (voterCount - 1) / 2
+}
+
+// computeCapacity returns the number of voters of one group that the nodes can hold.
+func computeCapacity(nodeCountsByZone map[string]int, zoneLimit int) (capacity int) {
+	for _, nodeCount := range nodeCountsByZone {
+		capacity += min(nodeCount, zoneLimit)
+	}
+	return capacity
 }
 
 // ZoneMonitor tells the failure of a zone from independent failures of nodes. The zero value is ready for use.

@@ -14,14 +14,14 @@ import (
 )
 
 func TestComputeVoterCount(t *testing.T) {
-	// Each letter is the zone of a node. An uppercase one is lost.
+	// Each letter is the zone of a node. An uppercase one is draining.
 	for zones, expected := range map[string]int{
 		"aaa": 3, "abca": 3, "aaaaa": 5, "aaabb": 5, "aabbc": 5, "abcde": 5, "aaabc": 3, "aaaaaabc": 3, "aaaabbc": 5,
 		"Aaaaa": 4, "AAaaa": 3, "aaaa": 3, "Aabbc": 3, "AAbbcc": 4, "AAAbbbccc": 5,
 	} {
 		nodes := newNodes(len(zones), 1)
 		for index, node := range nodes {
-			node.Zone, node.Lost = strings.ToLower(zones[index:index+1]), unicode.IsUpper(rune(zones[index]))
+			node.Zone, node.Draining = strings.ToLower(zones[index:index+1]), unicode.IsUpper(rune(zones[index]))
 		}
 		if actual := ComputeVoterCount(nodes, catalog.RoleHot); actual != expected {
 			t.Errorf("zones=%s: voter_count=%d, expected %d", zones, actual, expected)

@@ -114,9 +114,13 @@ func TestLostMachineAndALaterCrashNeedNoOperator(t *testing.T) {
 		missing.Kill()
 		c.require(os.RemoveAll(missing.DataDirectory))
 		c.restart(func() {}, crashed)
+		isCatalogProblem := func(problem client.Problem) bool { return problem.Kind == "catalog_under_replicated" }
 		c.waitUntil("all replicas and copies are repaired", stablePollCount, func(ctx context.Context) error {
 			status, err := c.getStatus(ctx, crashed)
-			if err == nil && (status.UnderReplicated > 0 || slices.Contains(status.Shards[0].Voters, missing.Name)) {
+			// Only the catalog remains, whose fifth voter has no replacement.
+			if err == nil && (status.UnderReplicated != 1 || !status.Health.Safe ||
+				!slices.ContainsFunc(status.Health.Problems, isCatalogProblem) ||
+				slices.Contains(status.Shards[0].Voters, missing.Name)) {
 				return fmt.Errorf("status=%s", status.Body)
 			}
 			return err

@@ -31,9 +31,8 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 			"visible; start the catalog nodes that are down, or ask another node: %w", err)
 	}
 	state := h.Control.State()
-	observations := h.Control.GetObservations()
 	nodeFailures := <-failures
-	observations.DamagedCopies = health.ListDamagedCopies(nodeFailures)
+	observations := health.AddReports(h.Control.GetObservations(), state.ListNodes(), nodeFailures)
 	statistics := state.ComputeObservedStatistics(observations)
 	response := client.Status{
 		Nodes: listNodeStatuses(state, observations), Shards: []client.ShardStatus{}, Tiers: map[string]client.TierUsage{},
@@ -47,7 +46,7 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 		Epoch: state.GetNewestEpoch(), Observations: observations,
 		Failures: nodeFailures, HasColdData: statistics.Tiers[model.Cold].Files > 0,
 		EpochAge: h.Epochs.GetAge(), InitialNodeCount: state.GetCluster().InitialNodeCount,
-		EarlyClockJump: state.GetEarlyClockJump(),
+		EarlyClockJump: state.GetEarlyClockJump(), HasObjects: statistics.Objects.Files > 0,
 	})
 	if health.HasObjectStore(nodeFailures) {
 		response.ObjectStore = &client.ObjectStoreStatus{

@@ -27,13 +27,15 @@ const (
 type locationGuard struct {
 	isConfirmed   atomic.Bool
 	lacksMajority atomic.Bool         // The last poll has failed checkDownNodes.
+	lacksObjects  atomic.Bool         // See Bucket.LacksObjects.
 	slot          *semaphore.Weighted // Held during a check. It guards the fields below.
 	failure       error
 	failureTime   time.Time
 	wasMarking    bool // The check that failed had mustMark, so one without it can pass.
 	// nodeMarkerKeys are random, so a node that finds their objects uses the same location under another host name.
-	nodeMarkerKeys []string
-	hasNodeMarkers bool
+	nodeMarkerKeys   []string
+	hasNodeMarkers   bool
+	hasMissedObjects bool // The last attempt has found none of the sampled objects.
 }
 
 // ConfirmLocation returns nil if this node's object store is that of most nodes, and holds the cluster's objects if there
@@ -61,7 +63,10 @@ func (b *Bucket) ConfirmLocation(ctx context.Context, mustMark bool) error {
 	err := admission.Retry(ctx, b.Client.GetRetryTimeout(), func() (bool, error) {
 		return b.tryConfirmBucket(ctx, mustMark)
 	})
-	if err != nil && ctx.Err() == nil {
+	if err == nil {
+		b.guard.lacksObjects.Store(false)
+	} else if ctx.Err() == nil {
+		b.guard.lacksObjects.Store(b.guard.lacksObjects.Load() || b.guard.hasMissedObjects)
 		b.guard.failure, b.guard.failureTime, b.guard.wasMarking = err, time.Now(), mustMark
 		b.guard.hasNodeMarkers = false // The bucket can have been emptied.
 	}
@@ -70,6 +75,7 @@ func (b *Bucket) ConfirmLocation(ctx context.Context, mustMark bool) error {
 
 func (b *Bucket) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry bool, err error) {
 	address, poll := b.Client.GetAddress(), b.pollLocations(ctx)
+	b.guard.hasMissedObjects = false
 	// A moved cold tier has its marker and objects in both locations, so only the other nodes can tell which is current.
 	if err := poll.checkMajority(address); err != nil {
 		// A marker of this node can be invisible to one with another host name.
@@ -95,6 +101,7 @@ func (b *Bucket) tryConfirmBucket(ctx context.Context, mustMark bool) (canRetry 
 			isOwnLocation, err = b.hasLocationEvidence(ctx)
 		}
 		if err == nil && !isOwnLocation {
+			b.guard.hasMissedObjects = true
 			return true, model.Errorf(model.CodeMisconfigured, "object_store.url with host=%q and path=%q lacks the "+
 				"cluster's objects, such as key=%s; this node changes no object; correct the URL or, if the objects "+
 				"are lost, create an empty object with key=%s under that path",
@@ -145,6 +152,10 @@ func (b *Bucket) sampleObjectKeys() (keys []string) {
 	}
 	return keys
 }
+
+// LacksObjects reports whether the location of most nodes has lacked the cluster's objects for the retry timeout, and
+// has not been confirmed since.
+func (b *Bucket) LacksObjects() bool { return b.guard.lacksObjects.Load() }
 
 // LacksMajority reports whether too few nodes were up at the last check of the location.
 func (b *Bucket) LacksMajority() bool { return b.guard.lacksMajority.Load() }

@@ -83,6 +83,45 @@ func TestAllNodesWithAnotherPrefixThanTheObjectsStoreNone(t *testing.T) {
 	c.expectObjectWrite(c.nodes[0])
 }
 
+func TestWarmPartGetsASecondFileWhileTheBucketIsMissing(t *testing.T) {
+	for _, event := range []string{"unset", "emptied", "unset on the planner"} {
+		t.Run(event, func(t *testing.T) {
+			c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+			c.flush(0, c.buildBlock("a", 2*day, 10))
+			c.compact()
+			c.waitForAllParts("the part has an object and one file", hasFinalCopies)
+			c.waitUntilOnlyLiveCopiesRemain()
+			config, changedNodes := nodeConfig{roles: hotAndWarm, lacksObjectStore: true}, c.nodes
+			switch event {
+			case "emptied":
+				config.objectURL = c.objectURL + "/epochstore/empty"
+			case "unset on the planner":
+				changedNodes = c.nodes[:1]
+			}
+			for _, node := range changedNodes {
+				node.stop()
+				c.startNode(node, config)
+			}
+			if len(changedNodes) == 1 {
+				requireSuccess(t, c.nodes[0].fetchTierAges(t.Context()))
+				if c.runPlannerPass(); c.sumMovedBytes(reasonRepair) > 0 {
+					t.Error("the part was repaired, although two nodes have the bucket")
+				}
+				return
+			}
+			c.waitUntil("the part has two files", func() bool {
+				for _, node := range c.nodes {
+					_ = node.store.CheckBucket(t.Context()) // The probe of a running node.
+				}
+				return c.hasIntactCopies(c.listLiveParts()[0].ID)
+			})
+			c.restartWithObjectURL(c.objectURL, c.nodes...)
+			c.waitForAllParts("the second file is dropped again", hasFinalCopies)
+			c.verifyNewestRows(c.nodes[0])
+		})
+	}
+}
+
 func TestFirstObjectNeedsTheServerOfTheOtherNodes(t *testing.T) {
 	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	otherSimulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})

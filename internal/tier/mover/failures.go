@@ -13,6 +13,7 @@ func (m *Mover) GetFailures() health.StorageFailures {
 	failures := health.StorageFailures{
 		UnverifiedBytes: m.unverifiedBytes.Load(), TierAges: [2]time.Duration{m.options.HotAge, m.options.WarmAge},
 		LacksBucketMajority: m.bucket.LacksMajority(), DamagedCopies: m.listDamagedCopies(),
+		LacksObjects: m.bucket.LacksObjects(),
 	}
 	if err := m.backupFailure.Load(); err != nil {
 		failures.Backup = (*err).Error()

@@ -121,9 +121,14 @@ func (f *fileInventory) listRetained() []catalog.Location {
 	return append([]catalog.Location(nil), f.retainedArray[:f.retainedCount]...)
 }
 
+// hasUsableObject reports whether the object of entry can take the place of a file.
+func (p *pass) hasUsableObject(entry *catalog.Part) bool {
+	return entry.HasObject() && !p.isBucketMissing
+}
+
 // getFileCount returns the number of files that entry needs in a disk tier.
-func getFileCount(entry *catalog.Part, tier model.Tier) int {
-	if entry.HasObject() {
+func (p *pass) getFileCount(entry *catalog.Part, tier model.Tier) int {
+	if p.hasUsableObject(entry) {
 		return placer.GetFileCountWithObject(entry.Kind, tier)
 	}
 	return placer.MinFileCount
@@ -132,7 +137,7 @@ func getFileCount(entry *catalog.Part, tier model.Tier) int {
 // newRequest returns the request for all files of entry in tier.
 func (p *pass) newRequest(entry *catalog.Part, tier model.Tier, maxLoad float64) placer.Request {
 	request := placer.Request{
-		Tier: tier, Count: getFileCount(entry, tier), SizeBytes: entry.SizeBytes, MaxLoad: maxLoad,
+		Tier: tier, Count: p.getFileCount(entry, tier), SizeBytes: entry.SizeBytes, MaxLoad: maxLoad,
 		FailureCounts: p.getFailureCounts(entry),
 	}
 	if !entry.HasObject() { // See planThirdFiles.
@@ -146,9 +151,9 @@ func (p *pass) newRequest(entry *catalog.Part, tier model.Tier, maxLoad float64)
 }
 
 // planRequiredMove replaces the files of a part that are on draining nodes, too many, or in the wrong tier. It replaces
-// those on lost nodes only if the part has no object.
+// those on lost nodes only if the part has no usable object.
 func (p *pass) planRequiredMove(entry *catalog.Part) {
-	files, tier, hasObject := p.classifyFiles(entry), entry.GetTier(), entry.HasObject()
+	files, tier, hasObject := p.classifyFiles(entry), entry.GetTier(), p.hasUsableObject(entry)
 	policy := p.policy
 	policy.NowNanos -= int64(p.getAgeJitter(entry))
 	var cause reason
@@ -159,7 +164,7 @@ func (p *pass) planRequiredMove(entry *catalog.Part) {
 		cause = reasonDrain
 	case requiredTier != tier && p.running[partKey{id: entry.ID}] == nil:
 		cause, tier = reasonAge, requiredTier
-	case hasObject && entry.IsLive() && files.retainedCount > getFileCount(entry, tier):
+	case hasObject && entry.IsLive() && files.retainedCount > p.getFileCount(entry, tier):
 		cause = reasonAge
 	default:
 		return
@@ -180,7 +185,7 @@ func (p *pass) chooseRequiredMove(
 	if tier == model.Cold {
 		return newMoveToObject(entry, nil)
 	}
-	if !entry.HasObject() && !p.hasCapacity(jobClass{reason: cause}) {
+	if !p.hasUsableObject(entry) && (!p.hasCapacity(jobClass{reason: cause}) || p.findReadableNode(entry) == nil) {
 		return nil
 	}
 	request := p.newRequest(entry, tier, disk.FullFraction)
@@ -191,6 +196,9 @@ func (p *pass) chooseRequiredMove(
 	}
 	if plannedMove := p.completeRequest(entry, request); plannedMove != nil {
 		return plannedMove
+	}
+	if p.isBucketMissing {
+		return nil
 	}
 	if entry.HasObject() {
 		return newMoveToObject(entry, request.Kept)

@@ -64,7 +64,7 @@ func (p *pass) planRefills() {
 }
 
 func (p *pass) listRefills() (refills []refill) {
-	if p.Catalog.State().GetClusterVersion() < model.Version050 {
+	if p.Catalog.State().GetClusterVersion() < model.Version050 || p.isBucketMissing {
 		return nil
 	}
 	// A part gets no file in a tier that it is about to leave.
@@ -81,7 +81,7 @@ func (p *pass) listRefills() (refills []refill) {
 			continue
 		}
 		files := p.classifyFiles(entry)
-		lacksFile := tier < entry.GetTier() || files.durableCount+files.awaitedCount < getFileCount(entry, tier)
+		lacksFile := tier < entry.GetTier() || files.durableCount+files.awaitedCount < p.getFileCount(entry, tier)
 		if lacksFile && p.running[partKey{id: entry.ID}] == nil && !p.bucket.IsKnownLost(entry) {
 			p.backlogBytes[reasonRefill] += entry.SizeBytes
 			refills = append(refills, refill{entry, tier})

@@ -184,14 +184,15 @@ func (p *planner) wakeUp() {
 // pass is one round of planning over a consistent view of the manifest. It holds planner.mutex.
 type pass struct {
 	*planner
-	ctx            context.Context
-	parts          []*catalog.Part // Sorted by ID.
-	placement      *placer.Placer
-	policy         agePolicy
-	leaseTime      time.Duration
-	startTime      time.Time
-	backlogBytes   map[reason]int64
-	defersAgeMoves bool // See shouldDeferAgeMoves.
+	ctx             context.Context
+	parts           []*catalog.Part // Sorted by ID.
+	placement       *placer.Placer
+	policy          agePolicy
+	leaseTime       time.Duration
+	startTime       time.Time
+	backlogBytes    map[reason]int64
+	defersAgeMoves  bool // See shouldDeferAgeMoves.
+	isBucketMissing bool // See Mover.IsBucketMissing.
 }
 
 // newPassLocked needs parts that were listed under p.mutex. A job leaves p.running only after its commit is in the local
@@ -201,7 +202,7 @@ func (p *planner) newPassLocked(ctx context.Context, parts []*catalog.Part) *pas
 	maps.DeleteFunc(p.failures, func(key partKey, _ failure) bool { return state.GetPart(key.id) == nil })
 	return &pass{
 		planner: p, ctx: ctx, parts: parts, placement: placer.New(state.ListNodes()),
-		policy:    p.getAgePolicy(),
+		policy: p.getAgePolicy(), isBucketMissing: p.IsBucketMissing(),
 		leaseTime: state.GetLeaseTime(), startTime: time.Now(), backlogBytes: map[reason]int64{},
 	}
 }

@@ -2,6 +2,7 @@ package mover
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,10 +20,24 @@ const (
 type tierAges struct {
 	Hot, Warm   time.Duration
 	ColdThrough int64 `cbor:",omitempty"`
+	// IsBucketMissing means that the node has no bucket, or one without the cluster's objects.
+	IsBucketMissing bool `cbor:",omitempty"`
 }
 
 func (m *Mover) getOwnAges() tierAges {
-	return tierAges{m.options.HotAge, m.options.WarmAge, m.coldHorizon.getTime()}
+	return tierAges{
+		Hot: m.options.HotAge, Warm: m.options.WarmAge, ColdThrough: m.coldHorizon.getTime(),
+		IsBucketMissing: m.bucket.Client == nil || m.bucket.LacksObjects(),
+	}
+}
+
+// IsBucketMissing reports whether no running node has a bucket with the cluster's objects. Unlike an outage, that does not
+// end by itself. Only the planner knows it.
+func (m *Mover) IsBucketMissing() bool {
+	return m.getOwnAges().IsBucketMissing && !slices.ContainsFunc(m.listAgeReporters(), func(node *catalog.Node) bool {
+		ages, isKnown := m.peerAges.Load(node.ID)
+		return node.Up && (!isKnown || !ages.(tierAges).IsBucketMissing)
+	})
 }
 
 // listAgeReporters returns the other nodes that serve tierAgesMethod when they are up.

@@ -28,7 +28,7 @@ function listProblems({ health, awaited_nodes, nodes }) {
 /** @param {ClusterStatus} status @returns {Child} */
 function createHealth(status) {
   const { safe, readable, writable } = status.health;
-  const properties = { "Data is safe": safe, Readable: readable, Writable: writable };
+  const properties = { "Safe from one more failure": safe, Readable: readable, Writable: writable };
   return [
     createBox("tiles health", Object.entries(properties).map(([label, holds]) =>
       createTile(label, holds ? "Yes" : "No", holds ? "good" : "critical"))),
