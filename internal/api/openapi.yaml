@@ -588,6 +588,13 @@ paths:
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/RestoreResult'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /api/v1/admin/start-empty:
+    post:
+      operationId: startEmpty
+      summary: Let a new cluster take writes without restoring the backup in its bucket
+      responses:
+        '200': {description: Success., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
   /api/v1/openapi.yaml:
     get:
       operationId: getDescription

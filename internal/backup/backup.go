@@ -20,6 +20,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
@@ -83,6 +84,17 @@ func (f file) getMarkerKey(successorID uint64) string {
 		keyPrefix, f.clusterID, restoredKeyInfix, successorID, f.catalogIndex, f.checksum)
 }
 
+// listSuccessors returns the formatted IDs of the clusters that markerKeys show to have restored clusterID.
+func listSuccessors(markerKeys []string, clusterID uint64) (successorIDs []string) {
+	for _, key := range markerKeys {
+		if suffix, isMatch := strings.CutPrefix(key, keyPrefix+formatClusterID(clusterID)+restoredKeyInfix); isMatch {
+			successorID, _, _ := strings.Cut(suffix, "-")
+			successorIDs = append(successorIDs, successorID)
+		}
+	}
+	return successorIDs
+}
+
 // New returns a Service. checkBucket fails unless objects has the location of the cluster's objects.
 func New(catalog Catalog, objects *objstore.Client, checkBucket func(context.Context) error) *Service {
 	return &Service{
@@ -127,7 +139,7 @@ func (s *Service) deleteFiles(ctx context.Context, files []file) error {
 
 // writeFile is Write without its waits. If the restore point is not ready, it returns errPointPending once it has
 // checked the bucket for other clusters' markers and for abandoned backups.
-func (s *Service) writeFile(ctx context.Context, minEpoch model.EpochNumber) error {
+func (s *Service) writeFile(ctx context.Context, request pointRequest) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := s.catalog.State()
@@ -151,7 +163,7 @@ func (s *Service) writeFile(ctx context.Context, minEpoch model.EpochNumber) err
 	if err := s.catalog.Sync(ctx); err != nil {
 		return err
 	}
-	next := s.createDraft(minEpoch)
+	next := s.createDraft(request)
 	current := file{clusterID: state.GetCluster().ID, catalogIndex: next.catalogIndex, checksum: xxh3.Hash(next.data)}
 
 	// ownFiles predate Sync, so one beyond this catalog's index belongs to a history that a rollback of the data
@@ -218,7 +230,7 @@ func (s *Service) isCurrent(ctx context.Context, next *draft, nextFile file, own
 	if newest.checksum == nextFile.checksum {
 		return s.isIntact(ctx, newest, int64(len(next.data)))
 	}
-	return len(next.parts) == 0 && newest == file{}
+	return next.isEmpty && newest == file{}
 }
 
 func (s *Service) putFile(ctx context.Context, next *draft, nextFile file) error {
@@ -231,7 +243,12 @@ func (s *Service) putFile(ctx context.Context, next *draft, nextFile file) error
 			return err
 		}
 	}
-	if err := s.objects.Put(ctx, nextFile.getKey(), next.data); err != nil {
+	writes, writeContext := admission.NewGroup(ctx)
+	writes.Go(func() error { return s.objects.Put(writeContext, nextFile.getKey(), next.data) })
+	if s.lastWritten == (file{}) {
+		writes.Go(func() error { return s.objects.EnsureMarker(writeContext, usedBucketKey) })
+	}
+	if err := writes.Wait(); err != nil {
 		return err
 	}
 	s.lastWritten, s.isOwnKey[nextFile.getKey()] = nextFile, true

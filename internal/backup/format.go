@@ -16,10 +16,14 @@ const pointMagic = "ESRP\x01"
 type pointHeader struct {
 	Metadata     catalog.BackupMetadata
 	StreamTables [][]byte // By shard.
+	// Retention and ErasureIDs are those of catalog.BackupListing. Release 0.5.0 wrote neither.
+	Retention  *catalog.RetentionPolicy `cbor:",omitempty"`
+	ErasureIDs []uint64                 `cbor:",omitempty"`
 }
 
 func encodePoint(listing *catalog.BackupListing, streamTables [][]byte) []byte {
-	data := wire.AppendBytes([]byte(pointMagic), wire.Marshal(pointHeader{listing.Metadata, streamTables}))
+	header := pointHeader{listing.Metadata, streamTables, &listing.Retention, listing.ErasureIDs}
+	data := wire.AppendBytes([]byte(pointMagic), wire.Marshal(header))
 	return append(data, archive.EncodeManifest(listing.Parts, listing.ImportedClusters...)...)
 }
 

@@ -38,6 +38,26 @@ type source struct {
 
 func (s *source) getNewest() file { return s.files[len(s.files)-1] }
 
+func (s *source) getUsage() (usage client.TierUsage) {
+	for index := range s.parts {
+		usage.Files += 1 + s.parts[index].Listed.Files
+		usage.Bytes += s.parts[index].SizeBytes + s.parts[index].Listed.Bytes
+	}
+	return usage
+}
+
+// describe lets an operator tell the newest backup from that of an abandoned attempt at a cluster, which can be later.
+func (s *source) describe() string {
+	if s.damage != nil {
+		return "damaged"
+	}
+	usage, pointTime := s.getUsage(), "none"
+	if s.point != nil {
+		pointTime = time.Unix(0, s.point.Metadata.Sharding.EndTime).UTC().Format(time.RFC3339)
+	}
+	return fmt.Sprintf("restore_point=%s files=%d bytes=%d", pointTime, usage.Files, usage.Bytes)
+}
+
 // isRestoredInto reports whether the cluster successorID has imported the newest backup, and still owns its objects.
 // Otherwise this cluster has resumed, and its backups can be the only record of some objects.
 func (s *source) isRestoredInto(successorID uint64) bool {
@@ -67,19 +87,11 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 	if err := s.recordPredecessors(ctx, selected); err != nil {
 		return client.RestoreResult{}, err
 	}
-	// Imported parts begin in the next epoch.
-	if err := s.waitForNextEpoch(ctx); err != nil {
-		return client.RestoreResult{}, err
-	}
-	s.catalog.Propagate(ctx, s.catalog.State().GetIndex())
-	if err := s.waitForShardLeaders(ctx); err != nil {
-		return client.RestoreResult{}, err
-	}
-	if err := s.finishImport(ctx); err != nil {
+	if err := s.finishRestore(ctx); err != nil {
 		return client.RestoreResult{}, err
 	}
 	// This cluster now expires and deletes the objects, so the backups of its predecessors become invalid.
-	if _, err := s.WriteNow(ctx); err != nil {
+	if err := s.writeCurrent(ctx, pointRequest{isUrgent: true}); err != nil {
 		return client.RestoreResult{}, err
 	}
 	if err := s.deleteSource(ctx, sources, selected.getNewest().clusterID); err != nil {
@@ -94,11 +106,23 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 			})
 		}
 	}
-	for _, entry := range selected.parts {
-		summary.Files += 1 + entry.Listed.Files
-		summary.Bytes += entry.SizeBytes + entry.Listed.Bytes
-	}
+	summary.TierUsage = selected.getUsage()
 	return summary, nil
+}
+
+// finishRestore follows an import. The cluster takes writes once all its shards can recognize a resend.
+func (s *Service) finishRestore(ctx context.Context) error {
+	if err := s.waitForNextEpoch(ctx); err != nil { // Imported parts begin in the next epoch.
+		return err
+	}
+	s.catalog.Propagate(ctx, s.catalog.State().GetIndex())
+	if err := s.waitForShardLeaders(ctx); err != nil {
+		return err
+	}
+	if err := s.finishImport(ctx); err != nil {
+		return err
+	}
+	return AcceptWrites(ctx, s.catalog)
 }
 
 func (s *Service) waitForNextEpoch(ctx context.Context) error {
@@ -129,13 +153,7 @@ func (s *Service) listSources(ctx context.Context) (map[uint64]*source, error) {
 	if err := s.checkBucket(ctx); err != nil {
 		return nil, err
 	}
-	ownID := s.catalog.State().GetCluster().ID
-	// After an import, the listings must also show which backups that restore has deleted.
-	markerPrefix := getListingMarkerPrefix(ownID, fmt.Sprint(s.catalog.State().CountImports()))
-	if err := s.objects.WaitForCurrentListings(ctx, markerPrefix); err != nil {
-		return nil, err
-	}
-	files, markerKeys, err := s.listFilesTwice(ctx)
+	files, markerKeys, err := s.listCurrentFiles(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +164,7 @@ func (s *Service) listSources(ctx context.Context) (map[uint64]*source, error) {
 		}
 		sources[backupFile.clusterID].files = append(sources[backupFile.clusterID].files, backupFile)
 	}
-	delete(sources, ownID)
+	delete(sources, s.catalog.State().GetCluster().ID)
 	for _, cluster := range sources {
 		if err := s.readSource(ctx, cluster); err != nil {
 			return nil, err
@@ -155,8 +173,15 @@ func (s *Service) listSources(ctx context.Context) (map[uint64]*source, error) {
 	return sources, nil
 }
 
-// listFilesTwice returns the union of two listings of all backups, because a restore cannot be repeated with a newer one.
-func (s *Service) listFilesTwice(ctx context.Context) (files []file, markerKeys []string, err error) {
+// listCurrentFiles returns the union of two current listings of all backups, because a restore cannot be repeated with
+// a newer one.
+func (s *Service) listCurrentFiles(ctx context.Context) (files []file, markerKeys []string, err error) {
+	// After an import, the listings must also show which backups that restore has deleted.
+	state := s.catalog.State()
+	markerPrefix := getListingMarkerPrefix(state.GetCluster().ID, fmt.Sprint(state.CountImports()))
+	if err := s.objects.WaitForCurrentListings(ctx, markerPrefix); err != nil {
+		return nil, nil, err
+	}
 	if files, markerKeys, err = s.listFiles(ctx, keyPrefix); err != nil {
 		return nil, nil, err
 	}
@@ -220,8 +245,12 @@ func selectSource(sources map[uint64]*source, clusterID string) (*source, error)
 	availableIDs := slices.Sorted(maps.Keys(candidates))
 	if clusterID == "" && len(availableIDs) > 1 {
 		slices.Sort(divergenceNotes)
+		var descriptions []string
+		for _, id := range availableIDs {
+			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", id, candidates[id].describe()))
+		}
 		return nil, model.Errorf(model.CodeInvalidArgument, "cluster_id is required; the bucket has backups of %s%s",
-			strings.Join(availableIDs, ", "), strings.Join(divergenceNotes, ""))
+			strings.Join(descriptions, ", "), strings.Join(divergenceNotes, ""))
 	}
 	if clusterID == "" && len(availableIDs) == 1 {
 		clusterID = availableIDs[0]
@@ -252,17 +281,40 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 				"this cluster and cluster id=%016x both have the data of cluster id=%016x", newest.clusterID, id)
 		}
 	}
+	// The marker stops the backups of cluster, so a refusal should precede it.
+	if err := cmp.Or(cluster.checkRetention(state), s.checkOverlap(ctx, cluster)); err != nil {
+		return err
+	}
 	if err := s.markSource(ctx, cluster); err != nil {
 		return err
 	}
 	command := cluster.newImportCommand()
+	var err error
 	if cluster.point == nil && state.GetClusterVersion() >= model.Version050 {
-		var err error
 		if command.LostSince, err = s.findColdHorizon(ctx, cluster); err != nil {
 			return err
 		}
 	}
+	if state.GetClusterVersion() >= model.Version060 {
+		if command.Erasures, err = s.listLaterErasures(ctx, cluster); err != nil {
+			return err
+		}
+	}
+	if err := s.checkOverlap(ctx, cluster); err != nil {
+		return err
+	}
 	return s.catalog.ImportParts(ctx, command)
+}
+
+// checkOverlap is catalog.State.CheckImportOverlap with all acknowledged records of this cluster.
+func (s *Service) checkOverlap(ctx context.Context, cluster *source) error {
+	state := s.catalog.State()
+	if !state.GetBackupState().AwaitsRestore {
+		if err := s.shards.FlushAll(ctx); err != nil {
+			return err
+		}
+	}
+	return state.CheckImportOverlap(new(cluster.newImportCommand()))
 }
 
 // findColdHorizon returns the record time from which a backup without a restore point can lack rows, because they were

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,10 +16,8 @@ import (
 const (
 	// minPointAge is the age of a restore point from which a Write begins the next. With a Write every 30 s, they are
 	// up to 2 minutes apart.
-	minPointAge = 90 * time.Second
-	// pointTimeout is the time after RestorePoint.DueAt at which the lack of its backup is an error, because the previous
-	// one is then almost 5 minutes old.
-	pointTimeout = 3 * time.Minute
+	minPointAge  = 90 * time.Second
+	pointTimeout = catalog.RestorePointTimeout
 	// minPointWait lets a restore point that begins after pointTimeout, as after an outage, end without an error.
 	minPointWait      = time.Minute
 	pointPollInterval = 200 * time.Millisecond
@@ -48,6 +47,13 @@ type pointStreams struct {
 	tables [][]byte
 }
 
+// pointRequest describes the backup that a caller waits for.
+type pointRequest struct {
+	minEpoch      model.EpochNumber // Of its restore point.
+	isUrgent      bool
+	requiresPoint bool // A backup of just the parts that have an object does not suffice.
+}
+
 // draft is the backup of the catalog at one index.
 type draft struct {
 	catalogIndex uint64
@@ -55,6 +61,8 @@ type draft struct {
 	data         []byte                // Nil while the restore point is pending.
 	point        *catalog.RestorePoint // The current one, even if data is not its backup.
 	isOfPoint    bool
+	// isEmpty means that a cluster without a backup needs none, which would only make the next cluster await a restore.
+	isEmpty bool
 }
 
 // writtenPoint describes the last backup that this node has written or found current.
@@ -88,31 +96,52 @@ func (s *Service) Write(ctx context.Context) error {
 			minEpoch = point.Epoch + 1
 		}
 	}
-	return s.writePoint(ctx, minEpoch, false)
+	return s.writePoint(ctx, pointRequest{minEpoch: minEpoch})
 }
 
 // WriteNow is Write for a restore point with every batch that was acknowledged before the call. It returns the time of
-// that, or zero if the backup has no restore point.
+// that, and fails without one.
 func (s *Service) WriteNow(ctx context.Context) (model.Time, error) {
-	state := s.catalog.State()
-	if state.GetClusterVersion() < model.Version050 || state.GetNewestEpoch() == nil {
-		return 0, s.Write(ctx)
-	}
-	if err := s.shards.FlushAll(ctx); err != nil {
+	if err := s.catalog.Sync(ctx); err != nil {
 		return 0, err
 	}
-	err := s.writePoint(ctx, state.GetNewestEpoch().Number+1, true)
-	return s.GetPointTime(), err
+	state := s.catalog.State()
+	switch {
+	case state.GetNewestEpoch() == nil:
+		return 0, model.Errorf(model.CodeUnavailable, "the cluster has no shards yet")
+	case state.GetBackupState().AwaitsRestore:
+		return 0, state.CheckRestore()
+	case state.GetClusterVersion() < model.Version050:
+		return 0, cmp.Or(s.Write(ctx), model.Errorf(model.CodeConflict, "the backup has only the cold parts, "+
+			"because cluster_version=%d has no restore points; run `epochstore admin finalize-upgrade`, "+
+			"and back up again", state.GetClusterVersion()))
+	}
+	if err := s.writeCurrent(ctx, pointRequest{isUrgent: true, requiresPoint: true}); err != nil {
+		return 0, err
+	}
+	return s.GetPointTime(), nil
 }
 
-// writePoint writes the backup of a restore point whose epoch is at least minEpoch.
-func (s *Service) writePoint(ctx context.Context, minEpoch model.EpochNumber, isUrgent bool) error {
+// writeCurrent is writePoint for a restore point that begins after the call. It sets request.minEpoch.
+func (s *Service) writeCurrent(ctx context.Context, request pointRequest) error {
+	state := s.catalog.State()
+	if state.GetClusterVersion() < model.Version050 {
+		return s.Write(ctx)
+	}
+	if err := s.shards.FlushAll(ctx); err != nil {
+		return err
+	}
+	request.minEpoch = state.GetNewestEpoch().Number + 1
+	return s.writePoint(ctx, request)
+}
+
+func (s *Service) writePoint(ctx context.Context, request pointRequest) error {
 	startTime := s.catalog.State().GetLeaseTime()
 	for {
-		if err := s.writeFile(ctx, minEpoch); !errors.Is(err, errPointPending) {
+		if err := s.writeFile(ctx, request); !errors.Is(err, errPointPending) {
 			return err
 		}
-		if err := s.waitForPoint(ctx, minEpoch, isUrgent, startTime); err != nil {
+		if err := s.waitForPoint(ctx, request, startTime); err != nil {
 			return err
 		}
 	}
@@ -120,13 +149,13 @@ func (s *Service) writePoint(ctx context.Context, minEpoch model.EpochNumber, is
 
 // allowsPartialBackup reports whether a backup lists just the parts that have an object: while there is nothing else,
 // and before the first restore point if the upload of old parts delays that, as after an upgrade.
-func allowsPartialBackup(state *catalog.State, listing *catalog.BackupListing) bool {
+func (r pointRequest) allowsPartialBackup(state *catalog.State, listing *catalog.BackupListing) bool {
 	maxCreatedAt := state.GetLeaseTime() - pointTimeout
 	isBacklog := func(entry *catalog.Part) bool {
 		return entry.CreatedAt < maxCreatedAt && entry.AwaitsUpload()
 	}
-	return !listing.RequiresPoint && (state.GetClusterVersion() < model.Version050 || !state.HasRecords() ||
-		slices.ContainsFunc(listing.Parts, isBacklog))
+	return !r.requiresPoint && !listing.RequiresPoint && (state.GetClusterVersion() < model.Version050 ||
+		!state.HasRecords() && !state.HasRules() || slices.ContainsFunc(listing.Parts, isBacklog))
 }
 
 // getStreamTables returns those of the restore point of listing if it is ready for a backup, and else nil.
@@ -139,18 +168,21 @@ func (s *Service) getStreamTables(listing *catalog.BackupListing, minEpoch model
 	return streams.tables
 }
 
-func (s *Service) createDraft(minEpoch model.EpochNumber) draft {
+func (s *Service) createDraft(request pointRequest) draft {
 	state := s.catalog.State()
 	listing := state.ListBackup()
 	result := draft{catalogIndex: listing.Index, point: listing.Point}
-	if tables := s.getStreamTables(&listing, minEpoch); tables != nil {
+	if tables := s.getStreamTables(&listing, request.minEpoch); tables != nil {
 		result.parts, result.data, result.isOfPoint = listing.Parts, encodePoint(&listing, tables), true
+		result.isEmpty = len(result.parts) == 0 && !state.HasRules() && !request.requiresPoint
 		return result
 	}
 	result.parts = state.ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.HasObject() })
-	if (listing.Point == nil || listing.Point.Epoch >= minEpoch) && allowsPartialBackup(state, &listing) {
+	isRecent := listing.Point == nil || listing.Point.Epoch >= request.minEpoch
+	if isRecent && request.allowsPartialBackup(state, &listing) {
 		result.parts = slices.DeleteFunc(result.parts, func(entry *catalog.Part) bool { return !isRestorable(entry) })
 		result.data = archive.EncodeManifest(result.parts, state.ListImportedClusters()...)
+		result.isEmpty = len(result.parts) == 0
 	}
 	return result
 }
@@ -161,26 +193,24 @@ func isRestorable(entry *catalog.Part) bool {
 }
 
 // waitForPoint returns nil once createDraft would have data. startTime is on the lease clock.
-func (s *Service) waitForPoint(
-	ctx context.Context, minEpoch model.EpochNumber, isUrgent bool, startTime time.Duration,
-) error {
+func (s *Service) waitForPoint(ctx context.Context, request pointRequest, startTime time.Duration) error {
 	state := s.catalog.State()
 	for {
-		if err := s.preparePoint(ctx, minEpoch, isUrgent); err != nil {
+		if err := s.preparePoint(ctx, request.minEpoch, request.isUrgent); err != nil {
 			return err
 		}
 		listedAt := time.Now()
 		listing := state.ListBackup()
-		if s.getStreamTables(&listing, minEpoch) != nil || allowsPartialBackup(state, &listing) {
+		if s.getStreamTables(&listing, request.minEpoch) != nil || request.allowsPartialBackup(state, &listing) {
 			return nil
 		}
 		if listing.Point != nil {
 			startTime = min(startTime, listing.Point.LeaseTime)
 		}
-		isLate := !isUrgent && listing.Point != nil && state.GetLeaseTime()-listing.Point.DueAt > pointTimeout
+		isLate := !request.isUrgent && listing.Point != nil && state.GetLeaseTime()-listing.Point.DueAt > pointTimeout
 		if age := state.GetLeaseTime() - startTime; age > pointTimeout || age > minPointWait && isLate {
 			return model.Errorf(model.CodeUnavailable, "the restore point of age=%s waits for the flush of shards=%v and "+
-				"the upload of part_count=%d; a restore would return to the previous one",
+				"the upload of part_count=%d; until then, a restore lacks the batches since the previous one, if any",
 				age.Round(time.Second), listing.UnflushedShards, listing.PendingPartCount)
 		}
 		if err := admission.Sleep(ctx, max(pointPollInterval, pausePerListingDuration*time.Since(listedAt))); err != nil {
@@ -207,9 +237,15 @@ func (s *Service) preparePoint(ctx context.Context, minEpoch model.EpochNumber, 
 }
 
 // BeginPoint begins a restore point if the cluster has one, so that all earlier parts can be merged with each other.
+// It replaces no overdue one, because repeated calls would prevent every backup.
 func (s *Service) BeginPoint(ctx context.Context) error {
-	if s.catalog.State().GetRestorePoint() == nil {
+	state := s.catalog.State()
+	point := state.GetRestorePoint()
+	if point == nil {
 		return nil
+	}
+	if point.IsOverdue(state.GetLeaseTime()) {
+		return model.Errorf(model.CodeConflict, "the restore point at epoch=%d awaits its backup", point.Epoch)
 	}
 	return s.beginPoint(ctx, false)
 }

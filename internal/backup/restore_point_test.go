@@ -310,3 +310,54 @@ func TestRepeatedRestoreWritesNoMarkerAgain(t *testing.T) {
 	}
 	requireSuccess(t, err)
 }
+
+func TestBackupOnRequestFailsBeforeTheUpgradeIsFinal(t *testing.T) {
+	c := newTestCluster(t, startReliableObjectStore(t), 1)
+	requireSuccess(t, c.addPart(t.Context(), 1))
+	requireSuccess(t, c.waitForNextEpoch(t.Context()))
+	if _, err := c.WriteNow(t.Context()); !model.HasCode(err, model.CodeConflict) || !c.state.LacksRestorePoint() {
+		t.Errorf("error=%v, lacks_point=%t, expected a conflict and true", err, c.state.LacksRestorePoint())
+	}
+}
+
+func TestBackupOnRequestWaitsForTheUploadOfOldParts(t *testing.T) {
+	c := newPointCluster(t, startReliableObjectStore(t), 1)
+	oldPart := c.rewritePart(c.flushEntry())
+	c.uploadPart(c.rewritePart(c.flushEntry()))
+	if c.state.LacksRestorePoint() {
+		t.Error("a cluster with only recent parts lacks a restore point")
+	}
+	c.advanceTime(time.Hour)
+	requireSuccess(t, c.Write(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := c.WriteNow(ctx); err == nil || !c.state.LacksRestorePoint() {
+		t.Errorf("error=%v, lacks_point=%t, expected an error and true", err, c.state.LacksRestorePoint())
+	}
+	c.uploadPart(oldPart)
+	if _, err := c.WriteNow(t.Context()); err != nil || c.state.LacksRestorePoint() {
+		t.Errorf("error=%v, lacks_point=%t after the upload", err, c.state.LacksRestorePoint())
+	}
+	c.requireBackup(2, "2")
+}
+
+func TestRepeatedCompactionsDoNotReplaceAnOverduePoint(t *testing.T) {
+	for _, hasEarlierBackup := range []bool{false, true} {
+		c := newPointCluster(t, startReliableObjectStore(t), 1)
+		if hasEarlierBackup {
+			c.backUpEntry()
+		}
+		requireSuccess(t, c.preparePoint(t.Context(), 0, false))
+		const interval = 10 * time.Second
+		var movedAt time.Duration
+		for elapsed := interval; elapsed <= 5*time.Minute; elapsed += interval {
+			c.advanceTime(interval)
+			if c.BeginPoint(t.Context()) == nil {
+				movedAt = elapsed
+			}
+		}
+		if movedAt < time.Minute || movedAt > 200*time.Second {
+			t.Errorf("has_earlier_backup=%t: moved_at=%s, expected 60 to 200 s", hasEarlierBackup, movedAt)
+		}
+	}
+}

@@ -92,6 +92,7 @@ type InitializeCommand struct {
 	// Zero selects WallTime in microseconds.
 	FirstID        uint64               `cbor:",omitempty"`
 	ClusterVersion model.ClusterVersion `cbor:",omitempty"`
+	AwaitsRestore  bool                 `cbor:",omitempty"` // See BackupState. It needs model.Version060.
 }
 
 // SetInitialSizeCommand replaces the counts of the InitializeCommand. It fails once the shards exist.
@@ -216,6 +217,8 @@ type ImportCommand struct {
 	File     *BackupFile     `cbor:",omitempty"`
 	// LostSince is set in the last command for any other backup: the record time from which that can lack rows.
 	LostSince int64 `cbor:",omitempty"`
+	// Erasures is set in the last command. It has those that have begun after the backup.
+	Erasures []Erasure `cbor:",omitempty"`
 	// The remaining fields are those of SplitImport. A ChunkIndex of zero discards the chunks of any earlier import.
 	StagingID  uint64 `cbor:",omitempty"`
 	ChunkIndex int    `cbor:",omitempty"`

@@ -30,6 +30,7 @@ func SplitImport(command ImportCommand) (commands []ImportCommand) {
 	}
 	last := &commands[len(commands)-1]
 	last.IsPartial, last.Metadata, last.File, last.LostSince = false, command.Metadata, command.File, command.LostSince
+	last.Erasures = command.Erasures
 	return commands
 }
 
@@ -55,6 +56,9 @@ func (c *contents) validateImport(command *ImportCommand) error {
 		(staged == nil || staged.ID != command.StagingID || len(staged.Chunks) != command.ChunkIndex) {
 		return model.Errorf(model.CodeConflict, "another restore has replaced this one at chunk_index=%d",
 			command.ChunkIndex)
+	}
+	if c.ClusterVersion >= model.Version060 {
+		return c.checkImportOverlap(command)
 	}
 	return nil
 }
@@ -85,6 +89,7 @@ func (c *contents) importParts(command *ImportCommand) error {
 	c.cancelRestorePoint() // Its backup would name the source cluster without having its parts.
 	c.restartErasures()
 	isIndexed := len(chunks)+len(command.Parts) == 0 && c.ClusterVersion >= model.Version050
+	c.Erasures = slices.Concat(command.Erasures, c.Erasures)
 	if command.Metadata != nil {
 		c.importMetadata(command.Metadata)
 		c.Backups.RequiresPoint, c.Backups.UnfinishedImport = true, command.File

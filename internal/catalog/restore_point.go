@@ -12,6 +12,9 @@ const (
 	// FlushUploadDelay is the time after RestorePoint.DueAt from which its flushed parts get objects instead of awaiting a
 	// merge.
 	FlushUploadDelay = 90 * time.Second
+	// RestorePointTimeout is the time after RestorePoint.DueAt at which the lack of its backup is an error, because the
+	// previous one is then almost 5 minutes old.
+	RestorePointTimeout = 3 * time.Minute
 	// restorePointPeriod is the time from a RestorePoint with a backup until the next is due.
 	restorePointPeriod = 100 * time.Second
 )
@@ -42,6 +45,8 @@ type RestorePointCommand struct {
 	BackedUpEpoch model.EpochNumber `cbor:",omitempty"`
 	// FinishedImportKey clears the BackupState.UnfinishedImport with that key. The newest epoch must have its streams.
 	FinishedImportKey string `cbor:",omitempty"`
+	// AcceptsWrites clears BackupState.AwaitsRestore.
+	AcceptsWrites bool `cbor:",omitempty"`
 }
 
 // BackupState is what the writers of backups share.
@@ -56,6 +61,9 @@ type BackupState struct {
 	RestoredThrough int64 `cbor:",omitempty"`
 	// UnfinishedImport is the imported backup whose streams some shards can still lack, or nil.
 	UnfinishedImport *BackupFile `cbor:",omitempty"`
+	// AwaitsRestore is set from the creation of a cluster whose bucket can have a backup. It is never set again, so an
+	// outdated State errs toward refusals. See CheckRestore.
+	AwaitsRestore bool `cbor:",omitempty"`
 }
 
 // BackupFile is a backup in the object store.
@@ -111,7 +119,12 @@ func (s *State) IsInOverduePoint(part *Part) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	point := s.Backups.Point
-	return point.Includes(part) && !point.IsBackedUp && point.HasWaited(FlushUploadDelay, s.LeaseTime)
+	return point.Includes(part) && point.IsOverdue(s.LeaseTime)
+}
+
+// IsOverdue reports whether p lacks its backup, and is urgent or has been due for FlushUploadDelay at leaseTime.
+func (p *RestorePoint) IsOverdue(leaseTime time.Duration) bool {
+	return p.HasWaited(FlushUploadDelay, leaseTime) && !p.IsBackedUp
 }
 
 // IsFlushed reports whether shards are flushed through the cuts of p.
@@ -124,6 +137,7 @@ func (p *RestorePoint) awaitsFlush(shard *Shard) bool { return shard.FlushedInde
 func (c *contents) updateRestorePoint(command *RestorePointCommand) {
 	backups := &c.Backups
 	backups.RequiresPoint = backups.RequiresPoint || command.ConfirmsBackup
+	backups.AwaitsRestore = backups.AwaitsRestore && !command.AcceptsWrites
 	if file := backups.UnfinishedImport; file != nil && file.Key == command.FinishedImportKey {
 		backups.UnfinishedImport = nil
 		c.cancelRestorePoint() // One that began since the import can lack its streams.
@@ -156,6 +170,9 @@ func (c *contents) beginRestorePoint(epoch *Epoch) {
 		Epoch: epoch.Number, Cuts: epoch.Cuts, Time: epoch.SealedAt, LeaseTime: epoch.LeaseTime,
 		IsUrgent: c.Backups.Requested.IsUrgent, DueAt: min(cmp.Or(c.Backups.NextDueAt, epoch.LeaseTime), epoch.LeaseTime),
 	}
+	if c.Backups.Point != nil && c.Backups.NextDueAt == 0 && c.ClusterVersion >= model.Version060 {
+		point.DueAt = c.Backups.Point.DueAt // Otherwise each replacement would postpone the first backup.
+	}
 	for _, reportedAt := range epoch.ReportedAt {
 		if reportedAt != 0 {
 			point.Time = min(point.Time, reportedAt)
@@ -184,6 +201,8 @@ type BackupListing struct {
 	Index            uint64
 	ImportedClusters []uint64
 	Metadata         BackupMetadata
+	Retention        RetentionPolicy // The current one.
+	ErasureIDs       []uint64        // Of all erasures, also the ended ones.
 	// Parts are the live parts that Point includes. A lost one stays, so that its reads fail after a restore too.
 	Parts []*Part
 	// UnflushedShards and PendingPartCount, of the Parts that await an object, are what keeps Point from a backup.
@@ -207,7 +226,10 @@ func (s *State) ListBackup() BackupListing {
 	if listing.Point == nil {
 		return listing
 	}
-	listing.Metadata = current.getBackupMetadata()
+	listing.Metadata, listing.Retention = current.getBackupMetadata(), current.Retention.Current
+	for index := range current.Erasures {
+		listing.ErasureIDs = append(listing.ErasureIDs, current.Erasures[index].ID)
+	}
 	for _, shard := range shards {
 		if listing.Point.awaitsFlush(shard) {
 			listing.UnflushedShards = append(listing.UnflushedShards, shard.ID)
@@ -240,4 +262,20 @@ func (s *State) HasRecords() bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return len(s.epochs) > 0 && s.hasRecords()
+}
+
+// HasRules reports whether the cluster has a rule file or redaction rules, which need a backup even without records.
+func (s *State) HasRules() bool {
+	current := s.getScalars()
+	return len(current.RuleFiles) > 0 || len(current.Redactions) > 0
+}
+
+// LacksRestorePoint reports whether no RestorePoint has had a backup, although some records are too old for that.
+func (s *State) LacksRestorePoint() bool {
+	current := s.getScalars()
+	if current.Backups.RequiresPoint || !s.HasRecords() {
+		return false
+	}
+	isOld := func(part *Part) bool { return part.CreatedAt < current.LeaseTime-RestorePointTimeout }
+	return current.ClusterVersion < model.Version050 || len(s.ListParts(isOld)) > 0
 }

@@ -162,7 +162,7 @@ func (s *State) Apply(index uint64, entry []byte) Result {
 }
 
 func (c *contents) applyCommand(command *Command, result *Result) (err error) {
-	if err := c.checkRestorePoint(command); err != nil {
+	if err := cmp.Or(c.checkRestorePoint(command), c.checkAwaitedRestore(command)); err != nil {
 		return err
 	}
 	switch {
@@ -251,6 +251,7 @@ func (c *contents) initialize(command *InitializeCommand) error {
 	}
 	c.Cluster, c.RetentionTime = command.Cluster, command.WallTime
 	c.ClusterVersion = max(c.ClusterVersion, command.ClusterVersion)
+	c.Backups.AwaitsRestore = command.AwaitsRestore
 	firstID := cmp.Or(command.FirstID, uint64(max(1, command.WallTime/int64(time.Microsecond))))
 	c.NextPartID, c.NextCopyID = model.PartID(firstID), model.CopyID(firstID)
 	return nil

@@ -20,6 +20,9 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
+	if c.RestorePoint != nil && c.RestorePoint.AcceptsWrites || c.Import != nil && len(c.Import.Erasures) > 0 {
+		return model.Version060
+	}
 	if c.Pin != nil && len(c.Pin.Creators) > 0 || c.Recover != nil || c.Rollups != nil || c.Degrade != nil || c.SetLookupRoot != nil {
 		return model.Version050
 	}

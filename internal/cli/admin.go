@@ -44,6 +44,13 @@ func newAdminCommand() *cobra.Command {
 				"The backup is written.")
 		}),
 	}, &cobra.Command{
+		Use: "start-empty", Short: "Let a new cluster take writes without restoring the backup in its bucket",
+		Args: cobra.NoArgs,
+		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, _ []string) error {
+			return flags.printConfirmation(command, connection.StartEmpty(command.Context()),
+				"The cluster awaits no restore. The backups of other clusters stay in the bucket.")
+		}),
+	}, &cobra.Command{
 		Use: "remove NODE", Short: "Remove a drained or lost node", Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
 			return flags.printConfirmation(command, connection.RemoveNode(command.Context(), arguments[0]),

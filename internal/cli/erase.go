@@ -251,8 +251,8 @@ func printInterruptedErasures(command *cobra.Command, connection *client.Client)
 	erasures, _ := connection.ListErasures(command.Context()) // The restore has succeeded, and release 0.4.0 has no erasures.
 	for _, erasure := range erasures {
 		if erasure.State == client.ErasureInterrupted {
-			command.Printf("Erasure %s of tenant %q was running at the backup, so its values can be stored. Start it again.\n",
-				erasure.ID, erasure.Tenant)
+			command.Printf("Erasure %s of tenant %q had not ended at the backup, so its values can be stored. "+
+				"Start it again.\n", erasure.ID, erasure.Tenant)
 		}
 	}
 }

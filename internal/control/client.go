@@ -59,6 +59,8 @@ type Options struct {
 	Retention catalog.RetentionPolicy
 	// GetMaxPins returns the pin quota of a tenant. Nil means no limit.
 	GetMaxPins func(tenant string) int
+	// CanHaveBackup reports whether a new cluster must await a restore. Nil means that it need not.
+	CanHaveBackup func(ctx context.Context) bool
 	// CompletePlan replaces plan.Manifests by the selected parts that they list, and can remove parts without a selected
 	// row. Optional without manifest files.
 	CompletePlan     func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error

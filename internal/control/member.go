@@ -62,6 +62,7 @@ func (c *membership) Initialize(ctx context.Context, host *consensus.Host, shard
 		return model.Errorf(model.CodeInvalidArgument,
 			"node name=%q lacks the catalog role, so it cannot create the cluster", c.options.Node.Name)
 	}
+	awaitsRestore := c.options.CanHaveBackup != nil && c.options.CanHaveBackup(ctx)
 	if err := c.reserveCreation(ctx); err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func (c *membership) Initialize(ctx context.Context, host *consensus.Host, shard
 		InitialNodeCount: nodeCount}
 	return c.commit(ctx, catalog.Command{Initialize: &catalog.InitializeCommand{
 		Cluster: cluster, WallTime: time.Now().UnixNano(), ClusterVersion: model.MaxClusterVersion,
-		FirstID: cluster.ID>>(64-firstIDBits) | 1,
+		FirstID: cluster.ID>>(64-firstIDBits) | 1, AwaitsRestore: awaitsRestore,
 	}})
 }
 

@@ -17,9 +17,13 @@ func (c *catalogAccess) SetRedactionRules(ctx context.Context, tenant string, ru
 	return c.waitForLeaseHolders(ctx, result.Index)
 }
 
-// ReadRedaction is catalog.State.GetRedaction with every change that has been acknowledged.
+// ReadRedaction is catalog.State.GetRedaction with every change that has been acknowledged. It fails while a
+// restore can still add rules.
 func (c *catalogAccess) ReadRedaction(ctx context.Context, tenant string) (*catalog.Redaction, error) {
 	if err := c.confirmState(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.state.CheckRestore(); err != nil {
 		return nil, err
 	}
 	return c.state.GetRedaction(tenant), nil

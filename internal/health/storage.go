@@ -27,6 +27,9 @@ type StorageFailures struct {
 	HasBucketVersioning *bool `cbor:"9,keyasint,omitempty"`
 	// LacksObjects means that the node has found none of the cluster's objects at the location that most nodes use.
 	LacksObjects bool `cbor:"30,keyasint,omitempty"`
+	// AwaitsRestore and LacksRestorePoint are those of the node's catalog. The latter is false without a bucket.
+	AwaitsRestore     bool `cbor:"20,keyasint,omitempty"`
+	LacksRestorePoint bool `cbor:"21,keyasint,omitempty"`
 }
 
 // DescribeVersioning returns client.ObjectStoreStatus.Versioning from the reports of all nodes.
@@ -84,6 +87,7 @@ func (a *assessment) assessStorage(inputs Inputs) {
 			retentionNodes = append(retentionNodes, node.Name)
 		}
 	}
+	a.assessRestores(inputs)
 	a.assessTierAges(inputs)
 	a.assessBucketMajority(inputs)
 	slices.Sort(damagedObjects)

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/recordlog"
 )
@@ -104,7 +104,7 @@ type tenantStore struct {
 }
 
 func (s *tenantStore) getStream() recordlog.Stream {
-	return recordlog.Stream{Tenant: ingest.InternalTenantPrefix + "incidents/" + s.tenant, Name: "index"}
+	return recordlog.Stream{Tenant: catalog.IncidentTenantPrefix + s.tenant, Name: "index"}
 }
 
 func formatRecordName(id int) string { return fmt.Sprintf("incident-%010d", id) }

@@ -104,6 +104,9 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 		}
 		return nil, model.Errorf(model.CodeUnavailable, "the cluster has no shards yet")
 	}
+	if err := state.CheckRestore(); err != nil {
+		return nil, err
+	}
 	rules, err := state.GetMaskers(request.Tenant)
 	if err != nil {
 		return nil, err

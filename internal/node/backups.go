@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/backup"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -48,6 +49,23 @@ func (n *node) moveRestorePoint(ctx context.Context) {
 	if err := n.backups.BeginPoint(ctx); err != nil {
 		n.options.Logger.Info("the compaction will not merge parts across the restore point", "cause", err)
 	}
+}
+
+// erasureCatalog is the erasure.Catalog that also records each new erasure in the bucket.
+type erasureCatalog struct {
+	*control.Client
+	backups *backup.Service // Nil without an object store.
+}
+
+func (c erasureCatalog) UpdateErasure(ctx context.Context, command catalog.ErasureCommand) error {
+	const timeout = 3 * time.Second
+	if err := c.Client.UpdateErasure(ctx, command); err != nil || command.Begin == nil || c.backups == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = c.backups.RecordErasures(ctx) // purgeBucket repeats it. An outage of the bucket must not delay the masking.
+	return nil
 }
 
 // watchFence returns consensus.ErrFenced once the bucket says that members that this node does not reach have recovered

@@ -22,7 +22,8 @@ const erasureKeysDirectoryName = "erasure-keys"
 // createErasures must follow the creation of n.store and n.shards.
 func (n *node) createErasures() (err error) {
 	n.erasures, err = erasure.New(erasure.Options{
-		Directory: n.directory.getPath(erasureKeysDirectoryName), Catalog: n.control, Shards: n.shards, Store: n.store,
+		Directory: n.directory.getPath(erasureKeysDirectoryName), Catalog: erasureCatalog{n.control, n.backups},
+		Shards: n.shards, Store: n.store,
 		PurgeNode: n.purgeDirectory, PurgeBucket: n.purgeBucket, Logger: n.options.Logger,
 		EraseDerived: n.eraseDerivedData, MaskInternalRows: derived.MaskRows,
 	})
@@ -93,7 +94,7 @@ func (n *node) purgeBucket(ctx context.Context) error {
 	if n.backups == nil {
 		return nil
 	}
-	if err := n.lookups.DeleteUnreferencedObjects(ctx); err != nil {
+	if err := errors.Join(n.backups.RecordErasures(ctx), n.lookups.DeleteUnreferencedObjects(ctx)); err != nil {
 		return err
 	}
 	keys, err := n.backups.DeleteUnlistedObjects(ctx, true)

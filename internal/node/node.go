@@ -205,6 +205,8 @@ func (n *node) createControl() error {
 		CompletePlan: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
 			return n.lookups.CompletePlan(ctx, plan, selector)
 		},
+		CanHaveBackup: func(ctx context.Context) bool { return n.backups != nil && n.backups.CanHaveBackup(ctx) },
+
 		Retention:  buildRetentionPolicy(configuration),
 		GetMaxPins: func(tenant string) int { return configuration.GetTenant(tenant).MaxSnapshots },
 		Lease:      configuration.Snapshots.Lease, ReplacementDelay: configuration.Cluster.ReplacementDelay,

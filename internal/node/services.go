@@ -218,9 +218,7 @@ func (n *node) registerInterfaces(router *api.Router) {
 	usageapi.Register(router, usage.NewMeter(usage.Options{
 		GetState: n.control.State, ListListedParts: n.archive.ListParts, OpenPart: n.store.OpenUncachedPart,
 	}), n.getTenant)
-	if n.backups != nil {
-		backupapi.Register(router.WithAuditedText(), n.backups)
-	}
+	backupapi.Register(router.WithAuditedText(), n.control, n.backups)
 	redactionapi.Register(router, n.control)
 	erasureapi.Register(router, n.erasures, n.control)
 	auditapi.Register(router, n.auditStore)
@@ -247,6 +245,7 @@ func (n *node) runServices(ctx context.Context) {
 	tasks.Go(func() { n.ingest.Run(ctx, n.options.Logger) })
 	tasks.Go(func() { n.archive.Run(ctx) })
 	if n.backups != nil {
+		tasks.Go(func() { n.backups.RunFirstStart(ctx, n.control.IsLeader, n.options.Logger) })
 		tasks.Go(func() { n.backups.RunSweeps(ctx, n.control.IsLeader, n.options.Logger) })
 	}
 	tasks.Go(func() { n.erasures.Run(ctx) })

@@ -65,9 +65,6 @@ type Record struct {
 func (s *Store) Append(
 	ctx context.Context, stream Stream, previous Cursor, body []byte, attachments map[string][]byte,
 ) (Cursor, error) {
-	if err := s.CheckRestore(); err != nil {
-		return previous, err
-	}
 	next := Cursor{max(s.Clock.GetTime().UnixNano(), previous.Time+1), previous.generation, previous.sequence + 1}
 	for ; ; next.generation, next.sequence = next.generation+1, 1 {
 		request := stream.newRequest()
@@ -93,15 +90,6 @@ func (s *Store) Append(
 			return previous, err
 		}
 	}
-}
-
-// CheckRestore returns CodeUnavailable while the shards can lack the streams of a backup. They would accept a first record,
-// which would supersede the restored ones.
-func (s *Store) CheckRestore() error {
-	if file := s.Snapshots.State().GetBackupState().UnfinishedImport; file != nil {
-		return model.Errorf(model.CodeUnavailable, "the restore of the backup with key=%s has not finished", file.Key)
-	}
-	return nil
 }
 
 // checkLastRecord returns CodeConflict if stream has a record after expected.

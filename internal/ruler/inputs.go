@@ -83,7 +83,8 @@ type inputWait struct {
 
 // poll returns the inputs under the newest epoch, or a positive delay before the next call.
 func (w *inputWait) poll(ctx context.Context) (result inputs, delay time.Duration, err error) {
-	if err := w.options.Log.CheckRestore(); err != nil { // Only the epochs after a restore have its origins.
+	// Only the epochs after a restore have its origins.
+	if err := w.options.Control.State().CheckRestore(); err != nil {
 		return result, 0, err
 	}
 	if result.snapshot, err = w.options.Control.ResolveSnapshot(ctx, w.group.tenant, ""); err != nil {

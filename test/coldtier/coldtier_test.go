@@ -5,10 +5,12 @@ package coldtier
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -100,7 +102,8 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 		requireSuccess(t, os.RemoveAll(node.DataDirectory))
 	}
 
-	_, connection = startCluster(t, url)
+	restored, connection := startCluster(t, url)
+	verifyWritesAwaitRestore(t, restored.ListURLs()[0])
 	var result client.RestoreResult
 	restore := func() error {
 		_, err := connection.Call(t.Context(), http.MethodPost, "/api/v1/admin/restore", struct{}{}, &result)
@@ -136,18 +139,33 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 	return connection
 }
 
+// verifyWritesAwaitRestore checks that a new cluster takes no state, and tells an agent nothing about redaction rules.
+func verifyWritesAwaitRestore(t *testing.T, nodeURL string) {
+	for route, body := range map[string]string{
+		"POST /v1/logs":                                `{}`,
+		"POST /api/v1/incidents":                       `{"title": "outage"}`,
+		"GET /api/v1/redaction":                        ``,
+		"PUT /api/v1/admin/tenants/payments/redaction": `{"rules": [{"luhn": true}]}`,
+	} {
+		method, path, _ := strings.Cut(route, " ")
+		request, err := http.NewRequestWithContext(t.Context(), method, nodeURL+path, strings.NewReader(body))
+		requireSuccess(t, err)
+		request.Header.Set("Content-Type", "application/json")
+		response, err := http.DefaultClient.Do(request)
+		requireSuccess(t, err)
+		message, err := io.ReadAll(response.Body)
+		requireSuccess(t, errors.Join(err, response.Body.Close()))
+		if response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(message), "admin restore") {
+			t.Errorf("%s has status=%d and body=%s, expected 503", route, response.StatusCode, message)
+		}
+	}
+}
+
 // startCluster starts three nodes that use the object store at url instead of the cluster's own simulator.
 func startCluster(t *testing.T, url string) (*devcluster.Cluster, *client.Client) {
-	configuration := fmt.Sprintf("object_store: {access_key_id: %s, secret_access_key: %s}\ntiers: {retention_grace: 1s}\n",
-		accessKeyID, secretAccessKey)
-	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, configuration)
-	for _, node := range cluster.Nodes {
-		node.Kill()
-		node.Argv[slices.Index(node.Argv, "--object-store-url")+1] = url
-		requireSuccess(t, node.Start())
-	}
-	requireSuccess(t, cluster.WaitUntilReady(t.Context()))
-	return cluster, connection
+	return devclustertest.Start(t, devcluster.Options{NodeCount: 3}, fmt.Sprintf(
+		"object_store: {url: %q, access_key_id: %s, secret_access_key: %s}\ntiers: {retention_grace: 1s}\n",
+		url, accessKeyID, secretAccessKey))
 }
 
 // sendBackfill sends 30 s of a small fleet's telemetry, and returns the record counts and the commit tokens.

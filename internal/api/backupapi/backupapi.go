@@ -17,8 +17,18 @@ type backupResponse struct {
 	RestorePoint model.Time `json:"restore_point,omitzero"`
 }
 
-// Register adds the endpoints to router.
-func Register(router *api.Router, service *backup.Service) {
+// Register adds the endpoints to router. service is nil without an object store.
+func Register(router *api.Router, cluster backup.Catalog, service *backup.Service) {
+	router.Handle("POST /api/v1/admin/start-empty",
+		api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
+			if err := backup.AcceptWrites(request.Context(), cluster); err != nil {
+				return err
+			}
+			return api.WriteJSON(writer, http.StatusOK, struct{}{})
+		})
+	if service == nil {
+		return
+	}
 	router.Handle("POST /api/v1/admin/backup",
 		api.ScopeAdmin, api.WriteError, func(writer http.ResponseWriter, request *http.Request) error {
 			restorePoint, err := service.WriteNow(request.Context())

@@ -1,0 +1,89 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestRestoreRefusesAShorterRetention(t *testing.T) {
+	const day = 24 * time.Hour
+	objects := startReliableObjectStore(t)
+	startCluster := func(id uint64, periodsByTenant map[string]catalog.SignalPeriods) pointCluster {
+		c := newPointCluster(t, objects, id)
+		policy := catalog.NewRetentionPolicy(periodsByTenant, day)
+		requireSuccess(t, c.commit(catalog.Command{SetRetention: &policy}))
+		return c
+	}
+	short, long := catalog.SignalPeriods{day, day, day}, catalog.SignalPeriods{400 * day, 400 * day, 400 * day}
+	production := startCluster(1, map[string]catalog.SignalPeriods{"": short, "tenant": long, "without-data": long})
+	production.backUpEntry()
+
+	trial := startCluster(2, map[string]catalog.SignalPeriods{"": short})
+	if _, err := trial.Restore(t.Context(), ""); !model.HasCode(err, model.CodeConflict) ||
+		trial.state.CountImports() > 0 {
+		t.Errorf("error=%v, expected a conflict without an import", err)
+	}
+	requireSuccess(t, production.Write(t.Context()))
+	_, err := startCluster(3, map[string]catalog.SignalPeriods{"": short, "tenant": long}).Restore(t.Context(), "")
+	requireSuccess(t, err)
+
+	// A backup of 0.5.0 does not state its retention.
+	for age, isRefused := range map[time.Duration]bool{day + time.Hour: false, 30 * day: true} {
+		old := &source{}
+		old.point, old.parts = &pointHeader{}, []catalog.Part{production.reservePart()}
+		old.point.Metadata.Sharding.EndTime = int64(age)
+		if err := old.checkRetention(trial.state); (err != nil) != isRefused {
+			t.Errorf("a part of age=%s gave error=%v, expected is_refused=%t", age, err, isRefused)
+		}
+	}
+}
+
+func TestRestoreReportsTheErasuresThatBeganAfterItsBackup(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	original := newPointCluster(t, objects, 1)
+	beginErasure := func(id uint64) {
+		erasure := catalog.Erasure{ID: id, SealedRules: []byte("rules")}
+		erasure.Selector.Tenant = fmt.Sprint("tenant-", id)
+		requireSuccess(t, original.commit(catalog.Command{Erasure: &catalog.ErasureCommand{Begin: &erasure}}))
+		requireSuccess(t, original.RecordErasures(t.Context()))
+	}
+	beginErasure(1)
+	requireSuccess(t, original.commit(catalog.Command{Erasure: &catalog.ErasureCommand{ID: 1, Cancels: true}}))
+	beginErasure(2)
+	original.backUpEntry()
+	beginErasure(3)
+
+	restored := newPointCluster(t, objects, 2)
+	_, err := restored.Restore(t.Context(), "")
+	requireSuccess(t, err)
+	var tenants []string
+	for _, erasure := range restored.state.ListErasures() {
+		if erasure.Phase == catalog.ErasureInterrupted && erasure.SealedRules == nil {
+			tenants = append(tenants, erasure.Selector.Tenant)
+		}
+	}
+	if slices.Sort(tenants); !slices.Equal(tenants, []string{"tenant-2", "tenant-3"}) {
+		t.Errorf("interrupted erasures have tenants=%v, expected tenant-2 and tenant-3", tenants)
+	}
+}
+
+func TestChoiceOfBackupsNamesTheirTimesAndSizes(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	production := newPointCluster(t, objects, 1)
+	production.backUpEntry()
+	production.backUpEntry()
+	newPointCluster(t, objects, 2).backUpEntry()
+	_, err := newPointCluster(t, objects, 3).Restore(t.Context(), "")
+	for id, fileCount := range map[uint64]int{1: 2, 2: 1} {
+		expected := fmt.Sprintf("%016x (restore_point=1970-01-01T00:00:00Z files=%d ", id, fileCount)
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error=%v, expected it to contain %q", err, expected)
+		}
+	}
+}
