@@ -207,7 +207,7 @@ func (k *Keyring) loadKeys() error {
 
 func (k *Keyring) isSettled() bool {
 	minAge := settleDuration
-	if hasWriter(k.path) { // Before Stat, so that a copy that has ended since the read is recent.
+	if canHaveWriter(k.path) { // Before Stat, so that a copy that has ended since the read is recent.
 		minAge = maxRewriteDuration
 	}
 	info, err := os.Stat(k.path)

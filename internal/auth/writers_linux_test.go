@@ -2,6 +2,8 @@ package auth
 
 import (
 	"os"
+	"runtime"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,5 +36,22 @@ func TestPausedCopyChangesNoKey(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestFileOfAnotherOwnerCanHaveAWriter(t *testing.T) {
+	keyring, err := openKeys(t, formatKey("a", "payments", "ingest"))
+	if err != nil || canHaveWriter(keyring.path) {
+		t.Fatalf("error=%v, or an own file that is closed can have a writer", err)
+	}
+	result := make(chan bool)
+	go func() {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		const unchanged, nobody = ^uintptr(0), 65534
+		_, _, _ = syscall.RawSyscall(syscall.SYS_SETRESUID, unchanged, nobody, unchanged) // Only root needs it.
+		result <- canHaveWriter("/etc/passwd")
+	}()
+	if !<-result {
+		t.Error("a file of another owner is known to have no writer")
 	}
 }

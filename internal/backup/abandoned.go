@@ -2,12 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
@@ -42,24 +44,28 @@ func (s *Service) hasAnyObject(ctx context.Context, ids map[model.CopyID]bool) (
 	return false, nil
 }
 
-// readListedParts returns the parts in a backup or a manifest file, or nil if that is corrupt, or still missing
-// at the retry timeout.
-func (s *Service) readListedParts(
-	ctx context.Context, key string, sizeBytes int64, checksum uint64,
-) ([]catalog.Part, error) {
-	contents, err := s.readFile(ctx, key, sizeBytes, checksum)
-	return contents.parts, err
+// readListedBackup is readFile for a backup that a listing has shown. If that is missing, either answer can be the stale
+// one, so it fails instead of taking the backup for one that needs no object.
+func (s *Service) readListedBackup(ctx context.Context, prefix string, backupFile file) (fileContents, error) {
+	key := prefix + backupFile.getKey()
+	contents, err := s.readFile(ctx, key, backupFile.sizeBytes, backupFile.checksum)
+	if errors.Is(contents.damage, objstore.ErrMissing) {
+		err = model.Errorf(model.CodeUnavailable, "the object store lists key=%s, but does not return it", key)
+	}
+	return contents, err
 }
 
+// readManifest returns the parts in a manifest file, or nil if that is corrupt, or still missing at the retry timeout.
 func (s *Service) readManifest(ctx context.Context, entry *catalog.Part) ([]catalog.Part, error) {
-	return s.readListedParts(ctx, bucket.GetObjectKey(bucket.GetObjectID(entry)), entry.SizeBytes, entry.Checksum)
+	contents, err := s.readFile(ctx, bucket.GetObjectKey(bucket.GetObjectID(entry)), entry.SizeBytes, entry.Checksum)
+	return contents.parts, err
 }
 
 // hasForeignObject reports whether a backup lists an existing object that this catalog has never had. A catalog
 // forgets an object only when it has deleted it, or has moved its entry into a manifest file.
 func (s *Service) hasForeignObject(ctx context.Context, backupFile file) (bool, error) {
-	parts, err := s.readListedParts(ctx, backupFile.getKey(), backupFile.sizeBytes, backupFile.checksum)
-	state, expiry := s.catalog.State(), s.getExpiry()
+	contents, err := s.readListedBackup(ctx, "", backupFile)
+	parts, state, expiry := contents.parts, s.catalog.State(), s.getExpiry()
 	isUnknown, isListed := map[model.CopyID]bool{}, map[model.CopyID]bool{}
 	for index := range parts {
 		entry := &parts[index]
@@ -146,7 +152,9 @@ func (s *Service) retainAbandonedBackup(
 		return retainedFiles, nil
 	}
 	abandoned := &source{files: abandonedFiles}
-	if err := s.readSource(ctx, abandoned); err != nil || abandoned.damage != nil {
+	var err error
+	abandoned.fileContents, err = s.readListedBackup(ctx, "", abandoned.getNewest())
+	if err != nil || abandoned.damage != nil {
 		return retainedFiles, err
 	}
 	isOnlyOwn, expiry := map[model.CopyID]bool{}, s.getExpiry()
@@ -164,6 +172,9 @@ func (s *Service) retainAbandonedBackup(
 			return nil, err
 		}
 		retainedFiles = append(retainedFiles, abandoned.getNewest())
+		if err := s.recordRetainedFiles(ctx, retainedFiles); err != nil {
+			return nil, err
+		}
 	}
 	for index := range abandoned.parts {
 		delete(isOnlyOwn, bucket.GetObjectID(&abandoned.parts[index]))
@@ -213,15 +224,14 @@ func (s *Service) loadRetainedObjects(ctx context.Context, retainedFiles []file)
 
 // readObjectOwners omits the objects that this catalog deletes only at their expiry, or never.
 func (s *Service) readObjectOwners(ctx context.Context, retainedFile file) (objectOwners, error) {
-	parts, err := s.readListedParts(ctx, abandonedKeyPrefix+retainedFile.getKey(), retainedFile.sizeBytes,
-		retainedFile.checksum)
+	contents, err := s.readListedBackup(ctx, abandonedKeyPrefix, retainedFile)
 	state, owners := s.catalog.State(), objectOwners{}
 	addObject := func(entry, owner *catalog.Part) {
 		if id := bucket.GetObjectID(entry); state.IsCopyKnown(id) {
 			owners[id] = owner
 		}
 	}
-	for _, owner := range parts {
+	for _, owner := range contents.parts {
 		addObject(&owner, &owner)
 		if ownEntry := state.GetPart(owner.ID); owner.Kind != catalog.Manifest ||
 			(ownEntry != nil && ownEntry.Checksum == owner.Checksum) {
@@ -246,8 +256,11 @@ func (s *Service) getRetainedObjects() map[file]objectOwners {
 }
 
 // IsObjectRetained reports whether, as of the last two successful Writes, the copy of an abandoned backup needs an
-// object. It does so until the object's rows are past retention.
+// object. It does so until the object's rows are past retention. It is true for all while checkProtectingKeys fails.
 func (s *Service) IsObjectRetained(id model.CopyID) bool {
+	if s.checkProtectingKeys() != nil {
+		return true
+	}
 	for _, owners := range s.getRetainedObjects() {
 		if owner := owners[id]; owner != nil && !s.getExpiry().Includes(owner) {
 			return true

@@ -84,12 +84,12 @@ func (f file) getMarkerKey(successorID uint64) string {
 		keyPrefix, f.clusterID, restoredKeyInfix, successorID, f.catalogIndex, f.checksum)
 }
 
-// listSuccessors returns the formatted IDs of the clusters that markerKeys show to have restored clusterID.
-func listSuccessors(markerKeys []string, clusterID uint64) (successorIDs []string) {
+// listSuccessors returns the clusters that markerKeys show to have restored clusterID.
+func listSuccessors(markerKeys []string, clusterID uint64) (successorIDs []uint64) {
 	for _, key := range markerKeys {
-		if suffix, isMatch := strings.CutPrefix(key, keyPrefix+formatClusterID(clusterID)+restoredKeyInfix); isMatch {
-			successorID, _, _ := strings.Cut(suffix, "-")
-			successorIDs = append(successorIDs, successorID)
+		var id uint64
+		if _, err := fmt.Sscanf(key, keyPrefix+formatClusterID(clusterID)+restoredKeyInfix+"%016x", &id); err == nil {
+			successorIDs = append(successorIDs, id)
 		}
 	}
 	return successorIDs
@@ -154,6 +154,9 @@ func (s *Service) writeFile(ctx context.Context, request pointRequest) error {
 	if err == nil {
 		markerKeys, err = s.reconcileFence(ctx, markerKeys)
 	}
+	if err == nil {
+		err = s.recordProtectingKeys(ctx, ownPrefix, markerKeys)
+	}
 	if err != nil {
 		return err
 	}
@@ -169,6 +172,9 @@ func (s *Service) writeFile(ctx context.Context, request pointRequest) error {
 	// ownFiles predate Sync, so one beyond this catalog's index belongs to a history that a rollback of the data
 	// directories has abandoned. Its copy marks it after the index has passed it.
 	retainedFiles, _, err := s.listFiles(ctx, abandonedKeyPrefix+ownPrefix)
+	if err == nil {
+		err = s.recordRetainedFiles(ctx, retainedFiles)
+	}
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -22,7 +21,7 @@ import (
 // An earlier one that the backup lacks has left that catalog's bounded list.
 const erasureClockMargin = 24 * time.Hour
 
-func getErasurePrefix(clusterID string) string { return "erasures/" + clusterID + "/" }
+func getErasurePrefix(clusterID uint64) string { return "erasures/" + formatClusterID(clusterID) + "/" }
 
 // RecordErasures returns once the bucket has the marker of each running erasure.
 func (s *Service) RecordErasures(ctx context.Context) error {
@@ -31,7 +30,7 @@ func (s *Service) RecordErasures(ctx context.Context) error {
 		if !erasure.IsRunning() {
 			continue
 		}
-		key := fmt.Sprintf("%s%016x", getErasurePrefix(formatClusterID(state.GetCluster().ID)), erasure.ID)
+		key := fmt.Sprintf("%s%016x", getErasurePrefix(state.GetCluster().ID), erasure.ID)
 		exists, err := s.objects.HasObject(ctx, key, 0)
 		if err == nil && !exists {
 			err = s.objects.Put(ctx, key, wire.Marshal(catalog.Erasure{
@@ -49,13 +48,10 @@ func (s *Service) RecordErasures(ctx context.Context) error {
 // clusters that have restored it. Listings must be current.
 func (s *Service) listLaterErasures(ctx context.Context, cluster *source) (erasures []catalog.Erasure, _ error) {
 	sourceID := cluster.getNewest().clusterID
-	clusterIDs := map[string]bool{formatClusterID(sourceID): true}
-	for _, id := range listSuccessors(cluster.markerKeys, sourceID) {
-		clusterIDs[id] = true
-	}
-	delete(clusterIDs, formatClusterID(s.catalog.State().GetCluster().ID))
+	clusterIDs := slices.Sorted(slices.Values(append(listSuccessors(cluster.markerKeys, sourceID), sourceID)))
+	clusterIDs = slices.DeleteFunc(clusterIDs, func(id uint64) bool { return id == s.catalog.State().GetCluster().ID })
 	var markers []objstore.Object
-	for _, id := range slices.Sorted(maps.Keys(clusterIDs)) {
+	for _, id := range slices.Compact(clusterIDs) {
 		addMarker := func(marker objstore.Object) { markers = append(markers, marker) }
 		if err := s.objects.List(ctx, getErasurePrefix(id), addMarker); err != nil {
 			return nil, err

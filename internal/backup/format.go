@@ -16,13 +16,16 @@ const pointMagic = "ESRP\x01"
 type pointHeader struct {
 	Metadata     catalog.BackupMetadata
 	StreamTables [][]byte // By shard.
-	// Retention and ErasureIDs are those of catalog.BackupListing. Release 0.5.0 wrote neither.
-	Retention  *catalog.RetentionPolicy `cbor:",omitempty"`
-	ErasureIDs []uint64                 `cbor:",omitempty"`
+	// The remaining fields are from catalog.BackupListing. Release 0.5.0 wrote none of them.
+	Retention    *catalog.RetentionPolicy `cbor:",omitempty"`
+	ErasureIDs   []uint64                 `cbor:",omitempty"`
+	IssuedCopies []catalog.CopyRange      `cbor:",omitempty"`
 }
 
 func encodePoint(listing *catalog.BackupListing, streamTables [][]byte) []byte {
-	header := pointHeader{listing.Metadata, streamTables, &listing.Retention, listing.ErasureIDs}
+	header := pointHeader{
+		listing.Metadata, streamTables, &listing.Retention, listing.ErasureIDs, listing.IssuedCopies.ListForBackup(),
+	}
 	data := wire.AppendBytes([]byte(pointMagic), wire.Marshal(header))
 	return append(data, archive.EncodeManifest(listing.Parts, listing.ImportedClusters...)...)
 }

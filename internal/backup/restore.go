@@ -299,6 +299,9 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 		if command.Erasures, err = s.listLaterErasures(ctx, cluster); err != nil {
 			return err
 		}
+		if cluster.point != nil {
+			command.IssuedCopies = cluster.point.IssuedCopies
+		}
 	}
 	if err := s.checkOverlap(ctx, cluster); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -18,8 +19,8 @@ import (
 )
 
 // An object is unlisted if a restored cluster had it but its backup did not, or if its upload ended after the catalog had
-// deleted its reservation. Its key does not name its cluster, so only the absence of other clusters shows that it has no
-// owner. See journal/unlisted-objects.md.
+// deleted its reservation. Its key does not name its cluster, so only its ID or the absence of other clusters shows
+// that it has no other owner. See journal/unlisted-objects.md.
 
 const (
 	// The period of the sweeps is the retention's grace period divided by sweepsPerGracePeriod, within these bounds.
@@ -50,41 +51,78 @@ func (s *Service) RunSweeps(ctx context.Context, isLeader func() bool, logger *s
 
 // DeleteUnlistedObjects deletes the objects of parts that neither the catalog, one of its manifest files nor the copy of an
 // abandoned backup lists. Unless ignoresGracePeriod is set, it keeps those that are younger than the retention's grace
-// period. It returns the keys of the copies that have kept an object, and CodeConflict if the bucket has another cluster.
+// period. It returns the keys of the copies that have kept an object. It fails after its deletions if it has kept objects
+// that can belong to another cluster (CodeConflict) or to a damaged manifest file.
 func (s *Service) DeleteUnlistedObjects(ctx context.Context, ignoresGracePeriod bool) (retainedBackupKeys []string, _ error) {
-	if s.catalog.State().GetClusterVersion() < model.Version050 {
+	state := s.catalog.State()
+	if state.GetClusterVersion() < model.Version050 {
 		return nil, nil
 	}
 	// A later import would not be in the catalog that listUnknownObjects sees.
-	importedIDs := s.catalog.State().ListImportedClusters()
-	unlisted, err := s.listUnknownObjects(ctx, ignoresGracePeriod)
-	if err != nil || len(unlisted) == 0 {
+	importedIDs, issued := state.ListImportedClusters(), state.GetBackupState().IssuedCopies
+	unlisted, damaged, err := s.listUnknownObjects(ctx, ignoresGracePeriod)
+	if err != nil {
 		return nil, err
+	}
+	remainderError := damaged.removeCandidates(unlisted)
+	if len(unlisted) == 0 {
+		return nil, remainderError
 	}
 	// Whoever wrote those objects has written its markers earlier.
 	if err := s.waitForCurrentListings(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.checkExclusiveUse(ctx, importedIDs); err != nil {
-		return nil, fmt.Errorf("object_count=%d are unlisted: %w", len(unlisted), err)
+	otherID, isRelated, err := s.findOtherCluster(ctx, importedIDs)
+	if err != nil {
+		return nil, err
+	}
+	count := len(unlisted)
+	maps.DeleteFunc(unlisted, func(id model.CopyID, _ bool) bool { return isRelated || otherID != 0 && !issued.Includes(id) })
+	if len(unlisted) < count {
+		remainderError = model.Errorf(model.CodeConflict, "object_count=%d are unlisted: they can belong to cluster "+
+			"id=%016x; if that will never run or be restored again, delete the keys under clusters/%016[2]x/ and %s",
+			count-len(unlisted), otherID, getClusterPrefix(otherID))
+	}
+	if len(unlisted) == 0 {
+		return nil, remainderError
 	}
 	// A backup fails while a related cluster uses the objects, and copies one that a rollback has abandoned.
-	if err := s.Write(ctx); err != nil {
+	if err := cmp.Or(s.Write(ctx), s.checkProtectingKeys()); err != nil {
 		return nil, err
 	}
 	if retainedBackupKeys, err = s.removeRetainedObjects(ctx, unlisted); err != nil {
 		return nil, err
 	}
 	ids := slices.Collect(maps.Keys(unlisted))
-	return retainedBackupKeys, admission.ForEach(ctx, len(ids), deleteConcurrency, func(ctx context.Context, index int) error {
+	err = admission.ForEach(ctx, len(ids), deleteConcurrency, func(ctx context.Context, index int) error {
 		return s.objects.Delete(ctx, bucket.GetObjectKey(ids[index]))
 	})
+	return retainedBackupKeys, cmp.Or(err, remainderError)
+}
+
+// damagedManifests describes the manifest files that are missing or corrupt.
+type damagedManifests struct {
+	lastID      model.CopyID // A manifest file is reserved after the objects that it lists.
+	listedCount int
+}
+
+// removeCandidates removes the objects that the files can list. It fails unless those are as many as the files do list.
+func (d damagedManifests) removeCandidates(objects objectSet) error {
+	count := len(objects)
+	maps.DeleteFunc(objects, func(id model.CopyID, _ bool) bool { return id < d.lastID })
+	if count -= len(objects); count > 0 && count != d.listedCount {
+		return model.Errorf(model.CodeCorrupt, "object_count=%d can be unlisted or among the listed_count=%d of damaged "+
+			"manifest files; restore those, such as key=%s", count, d.listedCount, bucket.GetObjectKey(d.lastID))
+	}
+	return nil
 }
 
 // listUnknownObjects returns the objects that neither the catalog nor its manifest files have. Only an import can add one.
-func (s *Service) listUnknownObjects(ctx context.Context, includesRecent bool) (objectSet, error) {
+func (s *Service) listUnknownObjects(
+	ctx context.Context, includesRecent bool,
+) (_ objectSet, damaged damagedManifests, _ error) {
 	if err := s.checkBucket(ctx); err != nil {
-		return nil, err
+		return nil, damaged, err
 	}
 	state, unknown := s.catalog.State(), objectSet{}
 	maxModifiedAt := time.Unix(0, state.GetRetentionTime()).Add(-state.GetRetention().Current.Grace)
@@ -95,10 +133,10 @@ func (s *Service) listUnknownObjects(ctx context.Context, includesRecent bool) (
 		}
 	})
 	if err != nil || len(unknown) == 0 {
-		return nil, err
+		return nil, damaged, err
 	}
 	if err := s.catalog.Sync(ctx); err != nil { // An object is reserved before it is written.
-		return nil, err
+		return nil, damaged, err
 	}
 	// An entry moves from the catalog into a manifest file, and that into the garbage, so they are read in this order.
 	isInCatalog := func(id model.CopyID, _ bool) bool { return state.HasCopy(id) }
@@ -111,20 +149,26 @@ func (s *Service) listUnknownObjects(ctx context.Context, includesRecent bool) (
 	}
 	maps.DeleteFunc(unknown, isInCatalog) // An entry can have returned from a manifest file.
 	for index := 0; index < len(manifests) && len(unknown) > 0; index++ {
-		if err := s.removeArchivedObjects(ctx, unknown, manifests[index]); err != nil {
-			return nil, err
+		isDamaged, err := s.removeArchivedObjects(ctx, unknown, manifests[index])
+		if isDamaged {
+			damaged.lastID = max(damaged.lastID, bucket.GetObjectID(manifests[index]))
+			damaged.listedCount += manifests[index].Listed.Files
+		} else if err != nil {
+			return nil, damaged, err
 		}
 	}
-	return unknown, nil
+	return unknown, damaged, nil
 }
 
 // removeArchivedObjects removes the objects that manifest lists from objects. It fails for a missing or corrupt file.
-func (s *Service) removeArchivedObjects(ctx context.Context, objects objectSet, manifest *catalog.Part) error {
+func (s *Service) removeArchivedObjects(
+	ctx context.Context, objects objectSet, manifest *catalog.Part,
+) (isDamaged bool, _ error) {
 	contents, err := s.readFile(ctx, bucket.GetObjectKey(bucket.GetObjectID(manifest)), manifest.SizeBytes, manifest.Checksum)
 	for index := range contents.parts {
 		delete(objects, bucket.GetObjectID(&contents.parts[index]))
 	}
-	return errors.Join(err, contents.damage)
+	return contents.damage != nil, errors.Join(err, contents.damage)
 }
 
 func (s *Service) waitForCurrentListings(ctx context.Context) error {
@@ -135,21 +179,29 @@ func (s *Service) waitForCurrentListings(ctx context.Context) error {
 	return s.objects.DeleteListingMarkers(ctx, prefix)
 }
 
-// checkExclusiveUse returns CodeConflict if the bucket has a backup of another cluster, or the marker that precedes the
-// first object of one that is not in importedIDs.
-func (s *Service) checkExclusiveUse(ctx context.Context, importedIDs []uint64) error {
+// findOtherCluster returns a cluster that has a backup, or is not in importedIDs and has the marker that precedes its first
+// object, or zero. It prefers a related one, which can list objects that this cluster or its predecessors have written.
+func (s *Service) findOtherCluster(ctx context.Context, importedIDs []uint64) (otherID uint64, isRelated bool, _ error) {
 	ownID := s.catalog.State().GetCluster().ID
-	files, _, filesErr := s.listFiles(ctx, keyPrefix)
+	files, markerKeys, filesErr := s.listFiles(ctx, keyPrefix)
 	otherIDs, err := bucket.ListClusterIDs(ctx, s.objects)
 	otherIDs = slices.DeleteFunc(otherIDs, func(id uint64) bool { return slices.Contains(importedIDs, id) })
 	for _, backupFile := range files {
 		otherIDs = append(otherIDs, backupFile.clusterID)
 	}
-	if index := slices.IndexFunc(otherIDs, func(id uint64) bool { return id != ownID }); index >= 0 {
-		return model.Errorf(model.CodeConflict, "they can belong to cluster id=%016x; if that will never run or be restored again, "+
-			"delete the keys under clusters/%016[1]x/ and %s", otherIDs[index], getClusterPrefix(otherIDs[index]))
+	relatedIDs := map[uint64]bool{}
+	for pendingIDs := append(slices.Clip(importedIDs), ownID); len(pendingIDs) > 0; pendingIDs = pendingIDs[1:] {
+		if id := pendingIDs[0]; !relatedIDs[id] {
+			relatedIDs[id] = true
+			pendingIDs = append(pendingIDs, listSuccessors(markerKeys, id)...)
+		}
 	}
-	return errors.Join(filesErr, err)
+	for _, id := range otherIDs {
+		if id != ownID && !isRelated {
+			otherID, isRelated = id, relatedIDs[id]
+		}
+	}
+	return otherID, isRelated, errors.Join(filesErr, err)
 }
 
 // removeRetainedObjects removes the unexpired objects of abandoned backups from objects, and returns the keys of the backups
@@ -168,7 +220,8 @@ func (s *Service) removeRetainedObjects(ctx context.Context, objects objectSet) 
 				continue
 			}
 			if delete(objects, bucket.GetObjectID(&entry)); entry.Kind == catalog.Manifest {
-				errs = append(errs, s.removeArchivedObjects(ctx, objects, &entry))
+				_, err := s.removeArchivedObjects(ctx, objects, &entry)
+				errs = append(errs, err)
 			}
 		}
 		if err := errors.Join(errs...); err != nil {

@@ -125,3 +125,52 @@ func TestSweepKeepsTheObjectsOfAnAbandonedBackupUntilTheyExpire(t *testing.T) {
 	oldCopy.passRetention(t)
 	oldCopy.expectSweep(t, "", 1, 4)
 }
+
+// putLateObject writes an object whose reservation the catalog has deleted.
+func (c *testCluster) putLateObject(t *testing.T) model.CopyID {
+	id := pointCluster{c, t}.reserveCopies(bucket.ObjectTargets...)[0].Copy
+	requireSuccess(t, c.commit(catalog.Command{Abandon: &catalog.AbandonCommand{Copies: []model.CopyID{id}}}))
+	requireSuccess(t, c.commit(catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: []model.CopyID{id}}}))
+	c.putObjects(t, id)
+	return id
+}
+
+func (c *testCluster) expectObject(t *testing.T, id model.CopyID, expected bool) {
+	t.Helper()
+	if exists, err := c.objects.HasObject(t.Context(), bucket.GetObjectKey(id), 0); err != nil || exists != expected {
+		t.Errorf("copy=%d has exists=%t and error=%v, expected %t", id, exists, err, expected)
+	}
+}
+
+func TestSweepOnASharedPrefixDeletesTheObjectsOfItsClusterAndPredecessor(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	original, other := newUpgradedCluster(t, objects, 1), newUpgradedCluster(t, objects, 2)
+	pointCluster{original, t}.backUpEntry()
+	otherID, lateID := other.putLateObject(t), original.putLateObject(t)
+	original.expectSweep(t, model.CodeConflict)
+	original.expectObject(t, lateID, false)
+
+	restored := newUpgradedCluster(t, objects, 3)
+	lateID = original.putLateObject(t)
+	_, err := restored.Restore(t.Context(), "")
+	requireSuccess(t, err)
+	// Another cluster that has restored the same one can list the object.
+	siblingMarkerKey := original.lastWritten.getMarkerKey(2)
+	requireSuccess(t, objects.EnsureMarker(t.Context(), siblingMarkerKey))
+	restored.expectSweep(t, model.CodeConflict)
+	restored.expectObject(t, lateID, true)
+	requireSuccess(t, objects.Delete(t.Context(), siblingMarkerKey))
+	restored.expectSweep(t, model.CodeConflict)
+	restored.expectObject(t, lateID, false)
+	restored.expectObject(t, otherID, true)
+}
+
+func TestDamagedManifestFileStopsNoSweepOfLaterObjects(t *testing.T) {
+	c := newUpgradedCluster(t, startReliableObjectStore(t), 1)
+	c.addObjects(t, 1, 2)
+	c.archivePart(t, 2)
+	requireSuccess(t, c.objects.Put(t.Context(), c.getManifestKey(), []byte("corrupt")))
+	lateID := c.putLateObject(t)
+	c.expectSweep(t, "", 1, 2)
+	c.expectObject(t, lateID, false)
+}

@@ -219,6 +219,8 @@ type ImportCommand struct {
 	LostSince int64 `cbor:",omitempty"`
 	// Erasures is set in the last command. It has those that have begun after the backup.
 	Erasures []Erasure `cbor:",omitempty"`
+	// IssuedCopies is set in the last command. See IssuedCopies.ListForBackup.
+	IssuedCopies []CopyRange `cbor:",omitempty"`
 	// The remaining fields are those of SplitImport. A ChunkIndex of zero discards the chunks of any earlier import.
 	StagingID  uint64 `cbor:",omitempty"`
 	ChunkIndex int    `cbor:",omitempty"`

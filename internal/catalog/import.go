@@ -30,7 +30,7 @@ func SplitImport(command ImportCommand) (commands []ImportCommand) {
 	}
 	last := &commands[len(commands)-1]
 	last.IsPartial, last.Metadata, last.File, last.LostSince = false, command.Metadata, command.File, command.LostSince
-	last.Erasures = command.Erasures
+	last.Erasures, last.IssuedCopies = command.Erasures, command.IssuedCopies
 	return commands
 }
 
@@ -90,6 +90,7 @@ func (c *contents) importParts(command *ImportCommand) error {
 	c.restartErasures()
 	isIndexed := len(chunks)+len(command.Parts) == 0 && c.ClusterVersion >= model.Version050
 	c.Erasures = slices.Concat(command.Erasures, c.Erasures)
+	c.Backups.IssuedCopies.addRanges(command.IssuedCopies...)
 	if command.Metadata != nil {
 		c.importMetadata(command.Metadata)
 		c.Backups.RequiresPoint, c.Backups.UnfinishedImport = true, command.File

@@ -21,6 +21,7 @@ func (c *contents) reserveCopies(command *ReserveCommand) ([]Location, error) {
 	for index := range command.Locations {
 		command.Locations[index].Copy = c.NextCopyID
 		c.reservations[c.NextCopyID] = reservation{Location: command.Locations[index], ReservedAt: c.LeaseTime}
+		c.recordIssuedCopy(c.NextCopyID)
 		c.NextCopyID++
 	}
 	return command.Locations, nil

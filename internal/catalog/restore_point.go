@@ -47,7 +47,13 @@ type RestorePointCommand struct {
 	FinishedImportKey string `cbor:",omitempty"`
 	// AcceptsWrites clears BackupState.AwaitsRestore.
 	AcceptsWrites bool `cbor:",omitempty"`
+	// ProtectingKeys replaces those of the BackupState.
+	ProtectingKeys *ProtectingKeys `cbor:",omitempty"`
 }
+
+// ProtectingKeys has keys of the bucket whose existence forbids the deletion of objects. A value is the lease time since
+// which listings have lacked the key, or zero. It is immutable.
+type ProtectingKeys map[string]time.Duration
 
 // BackupState is what the writers of backups share.
 type BackupState struct {
@@ -64,6 +70,9 @@ type BackupState struct {
 	// AwaitsRestore is set from the creation of a cluster whose bucket can have a backup. It is never set again, so an
 	// outdated State errs toward refusals. See CheckRestore.
 	AwaitsRestore bool `cbor:",omitempty"`
+
+	ProtectingKeys ProtectingKeys `cbor:",omitempty"`
+	IssuedCopies   IssuedCopies   `cbor:",omitzero"`
 }
 
 // BackupFile is a backup in the object store.
@@ -138,6 +147,12 @@ func (c *contents) updateRestorePoint(command *RestorePointCommand) {
 	backups := &c.Backups
 	backups.RequiresPoint = backups.RequiresPoint || command.ConfirmsBackup
 	backups.AwaitsRestore = backups.AwaitsRestore && !command.AcceptsWrites
+	if command.ProtectingKeys != nil {
+		backups.ProtectingKeys = nil // An empty map would not survive a checkpoint.
+		if len(*command.ProtectingKeys) > 0 {
+			backups.ProtectingKeys = *command.ProtectingKeys
+		}
+	}
 	if file := backups.UnfinishedImport; file != nil && file.Key == command.FinishedImportKey {
 		backups.UnfinishedImport = nil
 		c.cancelRestorePoint() // One that began since the import can lack its streams.
