@@ -15,6 +15,7 @@ type BackupMetadata struct {
 	UpgradeTime     int64            `cbor:",omitempty"`
 	Version040Time  int64            `cbor:",omitempty"`
 	Losses          []Loss           `cbor:",omitempty"`
+	LostIndexes     []LostIndex      `cbor:",omitempty"`
 	RuleFiles       []RuleFile       `cbor:",omitempty"`
 	Erasures        []Erasure        `cbor:",omitempty"` // Those that a restore would interrupt.
 	// ExpiredTimes has State.GetExpiredTimes, where that can differ from ExpiredThrough.
@@ -39,7 +40,7 @@ func (s *scalars) getBackupMetadata() BackupMetadata {
 		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
 		ExpiredThrough: s.ExpiredThrough, ExpiredTimes: s.listExpiredTimes(), UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
 		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, UnleasedSpreadTime: s.UnleasedSpreadTime, RuleFiles: s.RuleFiles,
-		Erasures: s.listInterruptedErasures(), Redactions: s.Redactions,
+		Erasures: s.listInterruptedErasures(), Redactions: s.Redactions, LostIndexes: s.LostIndexes,
 	}
 }
 
@@ -73,6 +74,7 @@ func (c *contents) importMetadata(metadata *BackupMetadata) {
 		}
 	}
 	c.importExpiry(metadata)
+	c.importLostIndexes(metadata.LostIndexes)
 	c.Backups.RestoredThrough = max(c.Backups.RestoredThrough, metadata.Sharding.EndTime)
 	c.UpgradeTime = max(c.UpgradeTime, metadata.UpgradeTime)
 	c.Version040Time = max(c.Version040Time, metadata.Version040Time)

@@ -60,7 +60,7 @@ type RecoveryEffects struct {
 	Losses          []Loss
 	LostParts       TierUsage // The live parts without a copy on another node.
 	LostRowCount    int64
-	LosesBatchIndex bool // A retry of an earlier batch can be stored again.
+	LosesBatchIndex bool // See LostIndex.
 	// LosesReadableParts also covers the parts that only earlier epochs read.
 	LosesReadableParts bool
 
@@ -186,6 +186,7 @@ func (c *contents) applyRecovery(command *RecoverCommand) error {
 	}
 	c.removeDeletedObjects(command)
 	for _, part := range c.listLostParts(command) {
+		c.addLostIndex(part)
 		c.deletePart(part)
 	}
 	epoch := c.recoverShards(command)

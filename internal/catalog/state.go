@@ -70,6 +70,7 @@ type scalars struct {
 	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
 	Losses        []Loss                  `cbor:",omitempty"` // An update replaces the slice.
 	Recoveries    []recovery              `cbor:",omitempty"` // An update replaces the slice.
+	LostIndexes   []LostIndex             `cbor:",omitempty"` // An update replaces the slice.
 	StagedImport  *stagedImport           `cbor:",omitempty"`
 
 	Redactions map[string]*Redaction `cbor:",omitempty"` // By tenant. An update replaces the map.

@@ -23,6 +23,9 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.RestorePoint != nil && c.RestorePoint.AcceptsWrites || c.Import != nil && len(c.Import.Erasures) > 0 {
 		return model.Version060
 	}
+	if c.Import != nil && c.Import.Metadata != nil && len(c.Import.Metadata.LostIndexes) > 0 {
+		return model.Version060
+	}
 	if c.Pin != nil && len(c.Pin.Creators) > 0 || c.Recover != nil || c.Rollups != nil || c.Degrade != nil || c.SetLookupRoot != nil {
 		return model.Version050
 	}

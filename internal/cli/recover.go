@@ -76,7 +76,7 @@ func printRecoveryEffects(output io.Writer, recovery client.Recovery) {
 			parts.Files, recovery.LostPartRows, formatBytes(parts.Bytes))
 	}
 	if recovery.LosesBatchIndex {
-		fmt.Fprintln(output, "They include batch indexes, so the retry of an earlier batch can be stored again or refused.")
+		fmt.Fprintln(output, "They include batch indexes, so a resend is compared with the stored records instead.")
 	}
 	if len(recovery.Gaps) > 0 {
 		fmt.Fprintln(output, "Records of these periods, and older ones that were acknowledged in them, can be lost.\n"+

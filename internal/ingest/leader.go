@@ -38,7 +38,6 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 	}
 	defer releaseMaskers()
 	var batch *shard.Batch
-	var isRestored bool
 	receipt, err := s.options.Shards.Append(ctx, incomingBatch.getRoute(), func() (_ *shard.Batch, err error) {
 		if err := s.waitForClock(ctx, &incomingBatch.Metadata); err != nil {
 			return nil, err
@@ -54,7 +53,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		if err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 			batch.IsUrgent = isInternal(stream.Tenant)
-			isRestored, err = s.removeRestoredRows(ctx, incomingBatch.getRoute(), batch)
+			err = s.waitForImports(ctx, batch)
 		}
 		return batch, err
 	})
@@ -65,7 +64,6 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		s.observeCommit(incomingBatch.Shard, stream.Tenant, ticket.GetReservedBytes(), receipt)
 	}
 	records := &batch.Counts
-	receipt.IsDuplicate = receipt.IsDuplicate || isRestored
 	if !receipt.IsDuplicate {
 		s.metrics.countRecords(stream.Signal, records)
 	}

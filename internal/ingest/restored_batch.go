@@ -8,8 +8,6 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -20,51 +18,21 @@ const (
 	minRestoredAge = 15 * time.Minute
 )
 
-// RestoredRows is *tier.RestoredRows.
-type RestoredRows interface {
-	CanInclude(times model.TimeRange) bool
-	Find(ctx context.Context, rows *block.Block) ([]uint32, error)
-}
-
-// removeRestoredRows removes the rows of batch that a restored backup has, unless the batch index of its shard decides
-// that. After an error, it discards batch.
-func (s *Service) removeRestoredRows(
-	ctx context.Context, route shard.Route, batch *shard.Batch,
-) (isRestored bool, err error) {
-	restoredRows := s.options.RestoredRows
-	if restoredRows == nil {
-		return false, nil
-	}
-	_ = s.saveRestoredMark() // Run repeats it, and logs the error.
-	if err := s.waitForImports(ctx, batch); err != nil {
-		batch.Discard()
-		return false, err
-	}
-	if !restoredRows.CanInclude(batch.GetTimes()) || !batch.HasUniqueRows() {
-		return false, nil
-	}
-	batch.BeforeWait()
-	isIndexed, err := s.options.Shards.HasIdentity(ctx, route, batch)
-	if err == nil && !isIndexed {
-		isRestored, err = batch.RemoveRestoredRows(ctx, restoredRows.Find)
-	}
-	if err != nil {
-		batch.Discard()
-		return false, model.Errorf(model.CodeUnavailable, "search the restored records for the batch: %v", err)
-	}
-	return isRestored, nil
-}
-
 // waitForImports keeps a restarted leader from taking its empty copy of the catalog for a cluster without a restore.
-// Current batches, and those of other clusters, need no catalog.
+// Current batches, and those of other clusters, need no catalog. After an error, it discards batch.
 func (s *Service) waitForImports(ctx context.Context, batch *shard.Batch) error {
+	_ = s.saveRestoredMark() // Run repeats it, and logs the error.
 	times := batch.GetTimes()
 	if !s.isRestored.Load() || s.options.Catalog.CountImports() > 0 || times.IsEmpty() ||
 		time.Since(time.Unix(0, times.End)) < minRestoredAge {
 		return nil
 	}
 	batch.BeforeWait()
-	return s.waitForCatalog(ctx)
+	err := s.waitForCatalog(ctx)
+	if err != nil {
+		batch.Discard()
+	}
+	return err
 }
 
 func (s *Service) loadRestoredMark() {

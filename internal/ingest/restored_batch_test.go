@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
@@ -14,16 +13,11 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-type noRestoredRows struct{}
-
-func (noRestoredRows) CanInclude(model.TimeRange) bool                      { return false }
-func (noRestoredRows) Find(context.Context, *block.Block) ([]uint32, error) { return nil, nil }
-
 func TestRestartedLeaderOfARestoredClusterNeedsTheCatalogForAnOldBatch(t *testing.T) {
 	directory := t.TempDir()
 	needsCatalog := func(state *catalog.State, age time.Duration) bool {
 		service := NewService(Options{
-			Transport: rpctest.NewTransport(t, 1), Catalog: state, Directory: directory, RestoredRows: noRestoredRows{},
+			Transport: rpctest.NewTransport(t, 1), Catalog: state, Directory: directory,
 		})
 		service.waitForCatalog = func(context.Context) error { return errNoCatalog }
 		body := wire.AppendFixed64Field(nil, 1, uint64(time.Now().Add(-age).UnixNano()))
@@ -36,7 +30,7 @@ func TestRestartedLeaderOfARestoredClusterNeedsTheCatalogForAnOldBatch(t *testin
 			t.Fatal(err)
 		}
 		batch.BeforeWait = func() {}
-		_, err = service.removeRestoredRows(t.Context(), shard.Route{}, batch)
+		err = service.waitForImports(t.Context(), batch)
 		return errors.Is(err, errNoCatalog)
 	}
 	restoredState := catalog.NewState()

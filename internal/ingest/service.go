@@ -96,11 +96,10 @@ type Options struct {
 	Shards    *shard.Manager
 	Clock     *model.ClusterClock // Optional.
 	// GetTenant returns the limits of a tenant. Nil selects the default configuration.
-	GetTenant    func(name string) config.Tenant
-	Admission    *admission.Controller // Optional.
-	Registerer   prometheus.Registerer
-	Directory    string       // For the state of the limits. Only Run needs it.
-	RestoredRows RestoredRows // Optional.
+	GetTenant  func(name string) config.Tenant
+	Admission  *admission.Controller // Optional.
+	Registerer prometheus.Registerer
+	Directory  string // For the state of the limits. Only Run needs it.
 	// GetSustainedRowRate is that of mover.Mover. Optional.
 	GetSustainedRowRate func(tenant string) int64
 	// CheckRegistration is control.Client.CheckRegistration. Optional.

@@ -107,9 +107,9 @@ func (n *node) createServices() error {
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
 		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission, Fence: n.control,
-		CheckRegistration: n.control.CheckRegistration, RestoredRows: &tier.RestoredRows{Store: n.store},
-		Directory:     n.directory.getPath(limitsDirectoryName),
-		ReportRefusal: n.control.ReportRefusal, ReportAcceptance: n.control.ReportAcceptance,
+		CheckRegistration: n.control.CheckRegistration,
+		Directory:         n.directory.getPath(limitsDirectoryName),
+		ReportRefusal:     n.control.ReportRefusal, ReportAcceptance: n.control.ReportAcceptance,
 		GetSustainedRowRate: n.mover.GetSustainedRowRate, AcquireErasureMaskers: n.erasures.AcquireMaskers,
 	})
 	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch

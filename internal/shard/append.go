@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -37,7 +38,8 @@ type attempt struct {
 	unanswered []batchindex.Query
 	gapTimer   <-chan time.Time
 	isGapFinal bool // The wait is over, and the replica has confirmed its leadership since.
-	rowCount   storedRowCount
+	comparison *rowComparison
+	isResent   bool // See moveToResentSession.
 }
 
 // decision is the outcome of one check of a batch. With all fields zero, the batch is new and next in sequence.
@@ -47,7 +49,7 @@ type decision struct {
 	err               error // The refusal, at the end of the wait if mustWait is set.
 }
 
-// append deduplicates and commits a batch. For a duplicate, it sets batch.Counts to those of the first attempt.
+// append deduplicates and commits a batch.
 func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	if err := r.manager.waitForClock(ctx, batch); err != nil {
 		return Receipt{}, err
@@ -57,59 +59,59 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	batch.faultDuration = time.Duration(header.ReceiveTime -
 		state.GetNewestEpoch().GetFaultStartTime(header.Stream.Tenant, header.Stream.Signal, header.ReceiveTime))
 	batch.canHaveFacts = state.GetClusterVersion() >= model.Version050
-	batch.setDelivery(r.manager.clock.getTick())
-	if batch.Counts.RejectedCount > 0 {
-		batch.entry.counts = batch.Counts.getStored()
-	}
-	a := attempt{replica: r, batch: batch, header: batch.entry.header, encoded: entryBuffers.Get().(*[]byte)}
-	*a.encoded = batch.entry.appendBody((*a.encoded)[:0])
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for r.leader != nil && (batch.claimHolder == nil || batch.claimHolder == r.leader) {
+	a := attempt{replica: r, batch: batch, header: header, encoded: entryBuffers.Get().(*[]byte)}
+	a.encodeBody()
+	sequence := header.Sequence // See moveToResentSession.
+	receipt, err := a.run(ctx)
+	receipt.Sequence = cmp.Or(sequence, receipt.Sequence)
+	return receipt, err
+}
+
+// encodeBody completes the header from the rows, and starts the encoding of the entry.
+func (a *attempt) encodeBody() {
+	a.batch.setDelivery(a.manager.clock.getTick())
+	a.batch.entry.counts = a.batch.Counts.getStored()
+	*a.encoded = a.batch.entry.appendBody((*a.encoded)[:0])
+}
+
+func (a *attempt) run(ctx context.Context) (Receipt, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	batch := a.batch
+	for a.leader != nil && (batch.claimHolder == nil || batch.claimHolder == a.leader) {
 		if err := a.checkRoutesLocked(); err != nil {
 			return Receipt{}, err
 		}
 		a.unanswered = a.unanswered[:0]
 		outcome := a.decideLocked()
-		var counts storedCounts
+		var doubt rowDoubt
 		if outcome.duplicateSequence != 0 {
-			counts = a.findStoredCountsLocked()
+			batch.firstCounts = a.findFirstCountsLocked()
 		}
-		needsRowCount := len(a.unanswered) == 0 && a.needsRowCountLocked(outcome)
+		if len(a.unanswered) == 0 && !outcome.mustWait {
+			doubt = a.findDoubtLocked(outcome)
+		}
 		var err error
 		switch {
 		case len(a.unanswered) > 0:
-			filesVersion := r.getIndexVersionLocked()
+			filesVersion := a.getIndexVersionLocked()
 			a.runWait(func() { err = a.readAnswers(ctx, filesVersion) })
-		case needsRowCount && a.rowCount.version != r.getIndexVersionLocked():
-			err = a.countStoredRowsLocked(ctx)
-		case needsRowCount && a.hasNoStoredRow(counts) && header.Sequence != 0:
-			return a.appendAsResentLocked(ctx)
-		case needsRowCount && a.hasNoStoredRow(counts):
-			a.rowCount.ignoresFiles = true
-		case needsRowCount && outcome.duplicateSequence == 0:
-			err = a.newUnknownBatchError()
-		case batch.RefusalIfNew != nil &&
-			(outcome.duplicateSequence == 0 || r.manager.canHaveExpired(header.Stream, batch.oversizedTimes)):
+		case doubt.exists():
+			var receipt Receipt
+			var isDone bool
+			if receipt, isDone, err = a.resolveDoubtLocked(ctx, outcome, doubt); isDone {
+				return receipt, err
+			}
+		case outcome.duplicateSequence != 0:
+			return a.newDuplicateReceiptLocked(outcome.duplicateSequence), nil
+		case batch.RefusalIfNew != nil:
 			err = batch.RefusalIfNew
 		case outcome.mustWait && (outcome.err == nil || !a.isGapFinal):
 			err = a.waitLocked(ctx, outcome.err != nil)
-		case model.HasCode(outcome.err, model.CodeConflict) && r.table.Streams[header.Stream].hasSkipped(header.Sequence):
-			return a.appendAsResentLocked(ctx)
 		case outcome.err != nil:
 			err = outcome.err
-		case outcome.duplicateSequence != 0:
-			decodedCounts := batch.Counts
-			batch.Counts.setStored(counts)
-			if needsRowCount {
-				r.manager.rejectExpiredRows(batch, decodedCounts, a.rowCount.count)
-			}
-			position := model.LogPosition{Shard: r.shard, Index: r.table.Index}
-			isRetry := batch.entry.contentKey != batchindex.Key{} // Otherwise only the forwarding was repeated.
-			return Receipt{
-				IsDuplicate: isRetry, Sequence: outcome.duplicateSequence, Position: position,
-				Leadership: r.leader.leadership,
-			}, nil
+		case batch.hasProvisionalKey:
+			batch.dropProvisionalKey()
 		default:
 			return a.commitLocked()
 		}
@@ -117,7 +119,15 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 			return Receipt{}, err
 		}
 	}
-	return Receipt{}, r.newNotLeaderError()
+	return Receipt{}, a.newNotLeaderError()
+}
+
+func (a *attempt) newDuplicateReceiptLocked(sequence uint64) Receipt {
+	return Receipt{
+		IsDuplicate: a.batch.entry.contentKey != batchindex.Key{}, // Otherwise only the forwarding was repeated.
+		Sequence:    sequence, Position: model.LogPosition{Shard: a.shard, Index: a.table.Index},
+		Leadership: a.leader.leadership,
+	}
 }
 
 // checkRoutesLocked refuses the batch if a split has moved it, or the route of another attempt, to another shard.
@@ -265,9 +275,6 @@ func (a *attempt) findLocked(key batchindex.Key, times model.TimeRange) uint64 {
 	if sequence, exists := a.leader.sequences[key]; exists || a.getIndexVersionLocked() == (batchindex.Version{}) {
 		return sequence
 	}
-	if a.ignoresFilesLocked() && (key == a.batch.entry.contentKey || key == a.batch.entry.idKey) {
-		return 0
-	}
 	query := batchindex.Query{Key: key, Times: times}
 	search := a.searches[query]
 	if search.Version != a.getIndexVersionLocked() {
@@ -283,7 +290,7 @@ func (a *attempt) readAnswers(ctx context.Context, version batchindex.Version) e
 	}
 	for _, query := range a.unanswered {
 		search := a.searches[query]
-		search.CanCountRows = query.Times.Start != batchindex.Untimed && a.canCountRows()
+		search.CanCountRows = a.batch.canCountRows(query.Times)
 		if err := a.manager.batchIndex.ContinueSearch(ctx, a.shard, version, query, &search); err != nil {
 			return err
 		}

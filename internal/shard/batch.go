@@ -61,6 +61,14 @@ type Counts struct {
 	SampleCount, HistogramCount, ExemplarCount int64
 }
 
+func getCounts(records *otlp.Batch) Counts {
+	return Counts{
+		RecordCount: int64(records.Records.RowCount()), RejectedCount: records.RejectedCount,
+		RejectedMessage: records.RejectedMessage, SampleCount: records.SampleCount,
+		HistogramCount: records.HistogramCount, ExemplarCount: records.ExemplarCount,
+	}
+}
+
 // Batch is a decoded batch that is ready for Manager.Append.
 type Batch struct {
 	Counts Counts
@@ -84,9 +92,18 @@ type Batch struct {
 	batchID      string
 	digest       Digest
 	entry        entry
-	// oversizedTimes is the range of the rows that DecodeOversizedBatch has discarded.
-	oversizedTimes model.TimeRange
-	routingHash    uint64
+	sentPayload  Payload        // That of entry before any removal of rows.
+	oversized    *oversizedRows // Set by DecodeOversizedBatch.
+	routingHash  uint64
+	// hasProvisionalKey means that the content key only finds an earlier attempt. See deriveKeys.
+	hasProvisionalKey bool
+	deliveryID        uint64
+	// formerAttempts are those at FormerRoutes whose rows are in doubt.
+	formerAttempts []earlierAttempt
+	// firstCounts is set for a duplicate whose first attempt is known.
+	firstCounts *storedCounts
+	// unknownRowCount is the number of rows that an earlier attempt has stored, and that can be missing.
+	unknownRowCount int
 	// localRoute, if set, is another route of the batch that led to the same shard, so that it needed no lookup.
 	localRoute *Route
 	// claimHolder, if set, is the only leader that may propose the batch. See appendUnlessAtFormerRoute.
@@ -125,28 +142,22 @@ func DecodeBatch(metadata *Metadata, payload Payload, decompressedData []byte) (
 		IsShared:    metadata.IsShared,
 		IndexTime:   max(records.NewestSentTime, batchindex.Untimed),
 	}
+	sentPayload := payload
 	if records.Records.RowCount() == 0 {
 		payload.Body = nil
 	} else {
 		header.Times = records.Times
 	}
 	batch := &Batch{
-		Counts: Counts{
-			RecordCount: int64(
-				records.Records.RowCount(),
-			),
-			RejectedCount:   records.RejectedCount,
-			RejectedMessage: records.RejectedMessage,
-			SampleCount:     records.SampleCount,
-			HistogramCount:  records.HistogramCount,
-			ExemplarCount:   records.ExemplarCount,
-		},
+		Counts:       getCounts(records),
 		records:      records,
 		sizeBytes:    int64(records.Records.SizeBytes()),
 		payloadBytes: len(decompressedData),
 		batchID:      metadata.BatchID,
+		deliveryID:   metadata.DeliveryID,
 		digest:       payload.SentDigest,
 		entry:        entry{header: header, payload: payload},
+		sentPayload:  sentPayload,
 
 		isAnonymous: metadata.IsAnonymous, hasWatermark: metadata.IsDeclared, isDerived: metadata.IsDerived,
 	}
@@ -178,6 +189,29 @@ func (b *Batch) precedesRetention() bool {
 // HasRecordAtReceiveTime reports whether a record can have lacked a timestamp.
 func (b *Batch) HasRecordAtReceiveTime() bool {
 	return slices.Contains(b.records.Records.Times, b.entry.header.ReceiveTime)
+}
+
+// hasUntimedRow is HasRecordAtReceiveTime, also for an oversized batch.
+func (b *Batch) hasUntimedRow() bool {
+	return b.oversized != nil && b.oversized.hasUntimedRow ||
+		b.entry.header.Times.Contains(b.entry.header.ReceiveTime) && b.HasRecordAtReceiveTime()
+}
+
+func (b *Batch) hasTimedRow() bool {
+	return b.records.NewestSentTime > batchindex.Untimed && !b.getRowTimes().IsEmpty()
+}
+
+// getRowTimes is GetTimes, also for an oversized batch.
+func (b *Batch) getRowTimes() model.TimeRange {
+	if b.oversized != nil {
+		return b.oversized.times
+	}
+	return b.GetTimes()
+}
+
+// canCountRows reports whether the stored rows can replace the answer of the index files that times selects.
+func (b *Batch) canCountRows(times model.TimeRange) bool {
+	return times.Start != batchindex.Untimed && (b.records.NewestSentTime > batchindex.Untimed || !b.hasUntimedRow())
 }
 
 // Discard releases the memory of a batch that is not appended.
@@ -236,7 +270,6 @@ const (
 func (b *Batch) deriveKeys(metadata *Metadata) {
 	header := b.entry.header
 	var scratch [256]byte
-	source := getSourceKey(header.Stream)
 	switch {
 	case header.Sequence != 0:
 		b.entry.contentKey = b.hashContentKey(header.Stream)
@@ -246,19 +279,29 @@ func (b *Batch) deriveKeys(metadata *Metadata) {
 			identity := appendStreamKey(append(scratch[:0], domainOpaqueID), &header.Stream)
 			b.entry.idKey = hashRecordKey(wire.AppendBytes(identity, b.batchID))
 		}
-	case header.Times.IsEmpty():
-		return
-	case !b.records.IsUnique(b.entry.payload.Options.Format):
-		identity := appendStreamKey(append(scratch[:0], domainDelivery), &source)
-		b.entry.idKey = hashRecordKey(binary.AppendUvarint(identity, metadata.DeliveryID))
-		return
 	default:
 		b.entry.contentKey = b.hashContentKey(header.Stream)
+		if header.Times.IsEmpty() || !b.records.IsUnique(b.entry.payload.Options.Format) {
+			// Under other limits, the rejected records can have made an earlier attempt unique.
+			if b.hasProvisionalKey = b.Counts.RejectedCount > 0; !b.hasProvisionalKey {
+				b.dropProvisionalKey()
+			}
+		}
 		return
 	}
 	// An exact retry of a heartbeat repeats its watermark, so heartbeats need not accumulate in the untimed files.
 	if header.IndexTime == batchindex.Untimed && header.IsDeclared {
 		header.IndexTime = max(header.Watermark, batchindex.Untimed)
+	}
+}
+
+// dropProvisionalKey makes b a batch that is stored each time. Only a repeated forwarding finds it.
+func (b *Batch) dropProvisionalKey() {
+	b.entry.contentKey, b.hasProvisionalKey = batchindex.Key{}, false
+	if header := b.entry.header; !header.Times.IsEmpty() {
+		var scratch [256]byte
+		identity := appendStreamKey(append(scratch[:0], domainDelivery), new(getSourceKey(header.Stream)))
+		b.entry.idKey = hashRecordKey(binary.AppendUvarint(identity, b.deliveryID))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
 // The merge policy of package batchindex.
@@ -89,9 +90,11 @@ func TestNewReplicaReadsTheBatchIndexFromAnother(t *testing.T) {
 func (n *fakeNode) IsLost(context.Context, *catalog.Part) bool         { return false }
 func (n *fakeNode) IsLostWithRows(context.Context, *catalog.Part) bool { return false }
 
-func (n *fakeNode) CountStoredRows(_ context.Context, rows *block.Block, _ model.EpochNumber) (int, error) {
-	return rows.RowCount, nil
+func (n *fakeNode) FindStoredRows(_ context.Context, rows *block.Block, _ tier.RowQuery) ([]uint32, error) {
+	return listRowIndexes(rows.RowCount), nil
 }
+
+func (n *fakeNode) CanHaveRestoredRows(string, model.Signal, model.TimeRange) bool { return false }
 
 // storeWithLoss has lost all objects of the batch index, and with isLost also their rows.
 type storeWithLoss struct {

@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"context"
 	"encoding/binary"
 
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
@@ -40,7 +40,7 @@ func hashLowHalfKey(contentKey batchindex.Key, highSequence uint64) batchindex.K
 
 // firstReceiveTime is when an earlier attempt of a batch was received, in Unix nanoseconds.
 type firstReceiveTime struct {
-	exact      int64 // Zero if a release before 0.5.0 flushed the attempt.
+	exact      int64 // Zero if the index that had it is lost, on another shard, or from a release before 0.5.0.
 	lowerBound int64
 }
 
@@ -53,21 +53,18 @@ func (a *attempt) findFirstReceiveTimeLocked() firstReceiveTime {
 			return firstReceiveTime{exact: receiveTime, lowerBound: receiveTime}
 		}
 	}
-	var fileEndTime int64
-	for query, search := range a.searches {
-		if query.Key == contentKey {
-			fileEndTime = max(fileEndTime, search.KeyFileEndTime)
-		}
-	}
+	return boundReceiveTime(a.combineSearches(contentKey).KeyFileEndTime)
+}
+
+// boundReceiveTime returns the firstReceiveTime of a key in an index file whose range ends at fileEndTime.
+func boundReceiveTime(fileEndTime int64) firstReceiveTime {
 	return firstReceiveTime{lowerBound: batchindex.BoundReceiveTime(fileEndTime)}
 }
 
-// decodeAsAttempt returns a copy of b with the rows of an attempt that had source and receiveTime. The caller must
-// discard it.
-func (b *Batch) decodeAsAttempt(ctx context.Context, source string, receiveTime int64) (_ *Batch, err error) {
-	attemptBatch := *b
-	payload := &attemptBatch.entry.payload
-	payload.Options.Source, payload.Options.ReceiveTime = source, receiveTime
-	attemptBatch.records, err = payload.decodeAgain(ctx)
-	return &attemptBatch, err
+// getRange returns the times that the records without one can have.
+func (t firstReceiveTime) getRange() model.TimeRange {
+	if t.exact != 0 {
+		return batchindex.GetInstant(t.exact)
+	}
+	return model.TimeRange{Start: t.lowerBound, End: model.AllTime.End}
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
 // Catalog is the part of control.Client that shards use.
@@ -42,7 +43,8 @@ type Catalog interface {
 type FileStore interface {
 	batchindex.Store
 	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
-	CountStoredRows(ctx context.Context, rows *block.Block, lastEpoch model.EpochNumber) (int, error)
+	FindStoredRows(ctx context.Context, rows *block.Block, query tier.RowQuery) ([]uint32, error)
+	CanHaveRestoredRows(tenant string, signal model.Signal, times model.TimeRange) bool
 }
 
 // Options configures a Manager.
@@ -211,7 +213,7 @@ func (m *Manager) getLeadingReplica(shard model.ShardID) (*replica, error) {
 }
 
 // Append commits the batch that decode returns, unless it is a duplicate. decode is called only if this node leads
-// route.Shard, and that takes route.Hash.
+// route.Shard, and that takes route.Hash. For a duplicate, it sets batch.Counts to those of the first attempt.
 func (m *Manager) Append(ctx context.Context, route Route, decode func() (*Batch, error)) (Receipt, error) {
 	r, err := m.getLeadingReplica(route.Shard)
 	if err == nil {
@@ -230,8 +232,12 @@ func (m *Manager) Append(ctx context.Context, route Route, decode func() (*Batch
 	r.decodedBytes.Add(int64(batch.payloadBytes) + batchOverheadBytes)
 	receipt, err := r.appendUnlessAtFormerRoute(ctx, batch)
 	if batch.entry.term == 0 { // It was not proposed.
-		batch.Discard()
+		defer batch.Discard()
+		if err == nil {
+			err = m.setFirstCounts(ctx, batch)
+		}
 	}
+	batch.rejectUnknownRows()
 	return receipt, err
 }
 

@@ -1,186 +1,220 @@
 package shard
 
 import (
-	"cmp"
 	"context"
-	"fmt"
+	"math"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
-// The batch index tells whether a batch is stored, except in two cases: a file of the index is lost, or retention has
-// deleted rows of the batch's time and was raised since. The rows in the parts then decide.
+// The batch index tells whether a batch is stored, unless its answer is in doubt:
+//   - It has the key, but rows of the batch's times can be removed or damaged.
+//   - It lacks the key, but a file that would have it is lost, or a backup can have the rows under another identity.
+//
+// The stored rows then decide. The batch is a duplicate if all are found, and is otherwise stored without those.
 
 const (
 	// resentSessionSuffix ends the session that stores a numbered batch again, since its own has passed that number.
 	resentSessionSuffix = "@resent"
-
-	expiredRowsFormat = "an earlier attempt of this batch was stored, but retention has since deleted records whose " +
-		"time, or else whose arrival, precedes time=%s; send those in a new batch"
+	// anyEpoch bounds the rows of a key whose index file is not known.
+	anyEpoch = model.EpochNumber(math.MaxUint64)
 )
 
-// storedRowCount is the result of FileStore.CountStoredRows for a batch. It is void after another flush.
-type storedRowCount struct {
-	version      batchindex.Version
-	count        int
-	ignoresFiles bool // No row is stored, so the batch is new whatever the index files say.
-	receiveTime  firstReceiveTime
-}
+// evidence is the reason to expect stored rows of a batch.
+type evidence uint8
 
-// canCountRows is false if the rows of an earlier attempt can have other times.
-func (a *attempt) canCountRows() bool { return !a.batch.HasRecordAtReceiveTime() }
+const (
+	hasKey          evidence = iota + 1 // An index has its key.
+	hasUsedSequence                     // Its stream has passed its number.
+	hasLostIndex                        // A lost file can have had its key, but it can also be new.
+	hasRestoredTime                     // A backup has rows of its times, but it can also be new.
+)
 
-func (a *attempt) ignoresFilesLocked() bool {
-	return a.rowCount.ignoresFiles && a.rowCount.version == a.getIndexVersionLocked()
-}
-
-// needsRowCountLocked reports whether outcome depends on a lost file, or on records whose rows can have expired.
-func (a *attempt) needsRowCountLocked(outcome decision) bool {
-	if len(a.searches) == 0 || outcome.mustWait || a.ignoresFilesLocked() {
-		return false
-	}
-	isDuplicate, isConflict := outcome.duplicateSequence != 0, model.HasCode(outcome.err, model.CodeConflict)
-	if _, isUnflushed := a.leader.sequences[a.batch.entry.getIdentityKey()]; isUnflushed {
-		return false
-	}
-	for _, search := range a.searches {
-		if search.HasLostFile && !isDuplicate {
-			return true
-		}
-	}
-	if isDuplicate && !a.canCountRows() && a.batch.entry.contentKey != (batchindex.Key{}) {
-		a.rowCount.receiveTime = a.findFirstReceiveTimeLocked()
-		if a.manager.canHaveExpired(a.header.Stream, batchindex.GetInstant(a.rowCount.receiveTime.lowerBound)) {
-			return true
-		}
-	}
-	return (isDuplicate || isConflict && a.canCountRows()) && a.manager.canHaveExpired(a.header.Stream, a.header.Times)
-}
-
-// canHaveExpired reports whether retention can have deleted rows of stream within times.
-func (m *Manager) canHaveExpired(stream model.StreamKey, times model.TimeRange) bool {
-	return !times.IsEmpty() && times.Start < m.getExpiredThrough(stream)
-}
-
-func (m *Manager) getExpiredThrough(stream model.StreamKey) int64 {
-	return m.options.Catalog.State().GetExpiredTimes(stream.Tenant)[stream.Signal]
-}
-
-// findLastEpoch returns the epoch by which the earlier attempts of the batch were committed, or zero if that is unknown.
-// Equal rows of a later epoch are those of another batch.
-func (a *attempt) findLastEpoch() (epoch model.EpochNumber) {
-	for query, search := range a.searches {
-		if search.HasLostFile {
-			return 0
-		}
-		if query.Key == a.batch.entry.contentKey {
-			epoch = max(epoch, search.KeyEpoch)
-		}
-	}
-	return epoch
-}
-
-// hasNoStoredRow reports whether the batch can be stored again. That must not store a record that the response to its
-// first attempt, which had counts, listed as rejected.
-func (a *attempt) hasNoStoredRow(counts storedCounts) bool {
-	return a.rowCount.count == 0 && (a.canCountRows() || a.rowCount.receiveTime.exact != 0) &&
-		int64(counts[0]) <= a.batch.Counts.RejectedCount
-}
-
-func (a *attempt) countStoredRowsLocked(ctx context.Context) (err error) {
-	a.rowCount = storedRowCount{version: a.getIndexVersionLocked(), receiveTime: a.rowCount.receiveTime}
-	earlier := earlierAttempt{a.header.Stream.Source, a.findLastEpoch(), a.rowCount.receiveTime}
-	a.runWait(func() { a.rowCount.count, err = a.manager.countStoredRows(ctx, a.batch, earlier) })
-	return err
-}
-
-// earlierAttempt is what the batch index tells about the stored attempts of a batch.
+// earlierAttempt is a possible earlier attempt of a batch, whose rows must be searched for.
 type earlierAttempt struct {
+	evidence    evidence
 	source      string            // The origin of each row includes it.
-	lastEpoch   model.EpochNumber // See findLastEpoch.
+	lastEpoch   model.EpochNumber // Equal rows of a later epoch are those of another batch.
 	receiveTime firstReceiveTime
+	counts      storedCounts
 }
 
-// countStoredRows cannot search for the records without a time unless earlier has their exact time. They then count as
-// stored if they cannot have expired.
-func (m *Manager) countStoredRows(ctx context.Context, batch *Batch, earlier earlierAttempt) (int, error) {
-	header := batch.entry.header
-	storedBatch, err := batch.decodeAsAttempt(ctx, earlier.source, cmp.Or(earlier.receiveTime.exact, header.ReceiveTime))
-	if err != nil {
-		return 0, err
-	}
-	defer storedBatch.Discard()
-	storedCount := 0
-	areAllStored, err := storedBatch.searchDecodings(ctx, func(rows *block.Block, _ bool) (bool, error) {
-		searchedRows := rows
-		if earlier.receiveTime.exact == 0 {
-			searchedRows = removeRowsAtTime(rows, header.ReceiveTime)
-		}
-		count, err := m.options.Store.CountStoredRows(ctx, searchedRows, earlier.lastEpoch)
-		if !m.canHaveExpired(header.Stream, batchindex.GetInstant(earlier.receiveTime.lowerBound)) {
-			count += rows.RowCount - searchedRows.RowCount
-		}
-		storedCount = max(storedCount, count)
-		return count == rows.RowCount, err
-	})
-	if err != nil {
-		return 0, model.Errorf(model.CodeUnavailable, "search the stored records of the batch: %v", err)
-	}
-	if areAllStored {
-		return int(batch.Counts.RecordCount), nil
-	}
-	return storedCount, nil
+// rowDoubt says why the index does not decide about a batch. With the zero value, it does.
+type rowDoubt struct {
+	attempts []earlierAttempt
+	// needsFlush means that the rows of one attempt are divided between the log and the parts.
+	needsFlush bool
+	// isSkipped means that the stream has skipped the batch's sequence number, so that no row is stored.
+	isSkipped bool
+	// A rowComparison is void once these have changed, because another attempt can have been stored.
+	version  batchindex.Version
+	logIndex uint64
 }
 
-func removeRowsAtTime(rows *block.Block, timeNanos int64) *block.Block {
-	if !slices.Contains(rows.GetTimes(), timeNanos) {
-		return rows
+func (d *rowDoubt) exists() bool { return len(d.attempts) > 0 || d.isSkipped }
+
+// findDoubtLocked checks outcome, which must not wait. Like findLocked, it can add unanswered queries.
+func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
+	doubt := rowDoubt{version: a.getIndexVersionLocked()}
+	earlier := earlierAttempt{source: a.header.Stream.Source}
+	contentKey, isConflict := a.batch.entry.contentKey, model.HasCode(outcome.err, model.CodeConflict)
+	if contentKey == (batchindex.Key{}) || outcome.err != nil && !isConflict {
+		return doubt
 	}
-	keptRows := make([]uint32, 0, rows.RowCount)
-	for row, rowTime := range rows.GetTimes() {
-		if rowTime != timeNanos {
-			keptRows = append(keptRows, uint32(row))
+	search := a.combineSearches(contentKey)
+	_, isInMemory := a.leader.sequences[contentKey]
+	_, isIDInMemory := a.leader.sequences[a.batch.entry.idKey]
+	switch {
+	case isInMemory || search.Sequence != 0:
+		earlier.evidence, earlier.lastEpoch = hasKey, max(search.KeyEpoch, search.LostEpoch)
+		if a.batch.hasUntimedRow() {
+			earlier.receiveTime = a.findFirstReceiveTimeLocked()
 		}
+		if !a.manager.canLackRows(a.batch, earlier.receiveTime) {
+			return doubt
+		}
+		if isInMemory {
+			record := a.findRecordLocked(contentKey)
+			isFlushed := record.LogIndex <= getFlushedIndex(a.manager.options.Catalog, a.shard)
+			if !isFlushed && !record.IsPartial {
+				return doubt
+			}
+			earlier.lastEpoch, doubt.logIndex, doubt.needsFlush = anyEpoch, record.LogIndex, !isFlushed
+		}
+		earlier.counts = a.findStoredCountsLocked()
+	case outcome.duplicateSequence != 0, isConflict && isIDInMemory:
+		return doubt
+	case a.isResent: // Only its own session has shown the reason.
+		doubt.attempts, doubt.isSkipped = a.comparison.attempts, a.comparison.isSkipped
+		return doubt
+	case isConflict && a.table.Streams[a.header.Stream].hasSkipped(a.header.Sequence):
+		doubt.isSkipped = true
+	case isConflict && (search.LostEpoch != 0 || a.canLackBatch()):
+		earlier.evidence, earlier.lastEpoch = hasUsedSequence, search.LostEpoch
+	case isConflict:
+		return doubt
+	case search.LostEpoch != 0 && a.batch.hasTimedRow():
+		earlier.evidence, earlier.lastEpoch = hasLostIndex, search.LostEpoch
+	case a.canBeRestoredLocked():
+		earlier.evidence = hasRestoredTime
 	}
-	return rows.Take(keptRows)
+	if doubt.attempts = a.batch.formerAttempts; earlier.evidence != 0 {
+		doubt.attempts = append(slices.Clip(doubt.attempts), earlier)
+	}
+	return doubt
 }
 
-// appendAsResentLocked stores a numbered batch without its number and its claims. A retry finds it by its content key.
-func (a *attempt) appendAsResentLocked(ctx context.Context) (receipt Receipt, err error) {
-	sequence := a.header.Sequence
+// combineSearches returns what all searches for key have found.
+func (a *attempt) combineSearches(key batchindex.Key) (combined batchindex.Search) {
+	for query, search := range a.searches {
+		if query.Key == key {
+			combined.Combine(&search)
+		}
+	}
+	return combined
+}
+
+// findRecordLocked returns the last of r.records with key, which must exist.
+func (r *replica) findRecordLocked(key batchindex.Key) *batchindex.Record {
+	index := len(r.records) - 1
+	for r.records[index].Key != key {
+		index--
+	}
+	return &r.records[index]
+}
+
+func (m *Manager) getRowPresence(batch *Batch, times model.TimeRange) catalog.RowPresence {
+	stream := &batch.entry.header.Stream
+	return m.options.Catalog.State().GetRowPresence(stream.Tenant, stream.Signal, times)
+}
+
+// canLackRows reports whether the parts can lack rows of an attempt of batch that was stored at receiveTime.
+func (m *Manager) canLackRows(batch *Batch, receiveTime firstReceiveTime) bool {
+	return m.getRowPresence(batch, batch.getRowTimes()) != catalog.RowsHaveFiles ||
+		batch.hasUntimedRow() && m.getRowPresence(batch, receiveTime.getRange()) != catalog.RowsHaveFiles
+}
+
+func (a *attempt) canLackBatch() bool {
+	stream := &a.header.Stream
+	return !a.batch.hasUntimedRow() &&
+		a.manager.options.Catalog.State().CanLackBatch(stream.Tenant, stream.Signal, a.batch.getRowTimes())
+}
+
+// canBeRestoredLocked reports whether a batch whose identity is new can have rows in a restored backup.
+func (a *attempt) canBeRestoredLocked() bool {
+	state, header := a.manager.options.Catalog.State(), a.header
+	if state.CountImports() == 0 || a.batch.RefusalIfNew != nil ||
+		!a.manager.options.Store.CanHaveRestoredRows(header.Stream.Tenant, header.Stream.Signal, header.Times) {
+		return false
+	}
+	// The backup has a prefix of a numbered stream. One without records can be in the middle of a resend.
+	stream := a.table.Streams[header.Stream]
+	if header.Sequence != 0 && stream != nil && stream.isRestored() && stream.NewestRecordTime != 0 {
+		return false
+	}
+	if through := state.GetRestoredThrough(); through == 0 || header.Times.Start < through || state.HasUnindexedRows() {
+		return true
+	}
+	// Later rows are restored too, but one from a fast clock must not make every current batch a possible resend.
+	if header.IsShared {
+		return a.batch.batchID != "" && header.IndexTime <= a.table.spilledIndexTime
+	}
+	maxIndexTime, isKnown := a.leader.maxIndexTimes[getSourceKey(header.Stream)]
+	return !isKnown || header.IndexTime <= maxIndexTime
+}
+
+// isRestored reports whether the session began in the cluster of a backup.
+func (s *Stream) isRestored() bool { return s.FirstIndex <= newestSessionIndex }
+
+// resolveDoubtLocked takes the next step for a batch in doubt. It returns isDone with the result of append.
+func (a *attempt) resolveDoubtLocked(
+	ctx context.Context, outcome decision, doubt rowDoubt,
+) (_ Receipt, isDone bool, err error) {
+	comparison := a.comparison
+	switch {
+	case doubt.needsFlush:
+		a.runWait(func() { err = a.flush(ctx) })
+		if err != nil {
+			err = model.Errorf(model.CodeUnavailable, "flush an earlier attempt of the batch: %v", err)
+		}
+		return Receipt{}, false, err
+	case comparison == nil || comparison.version != doubt.version || comparison.logIndex != doubt.logIndex:
+		a.runWait(func() { a.comparison, err = a.manager.compareRows(ctx, a.batch, doubt) })
+		return Receipt{}, false, err
+	}
+	isNew := outcome == decision{} && !a.isResent
+	switch {
+	case !comparison.isComplete:
+		if a.batch.RefusalIfNew != nil {
+			return Receipt{}, true, comparison.explainRefusal(a.batch.RefusalIfNew)
+		}
+	case !isNew || len(a.batch.formerAttempts) > 0 || a.batch.RefusalIfNew != nil:
+		a.batch.firstCounts, a.batch.unknownRowCount = comparison.firstCounts, comparison.unknownRowCount
+		return a.newDuplicateReceiptLocked(max(outcome.duplicateSequence, a.header.Sequence)), true, nil
+	}
+	if !isNew && a.header.Sequence != 0 {
+		a.moveToResentSession()
+		return Receipt{}, false, nil
+	}
+	if a.batch.hasProvisionalKey && len(comparison.storedRows) == 0 && comparison.firstCounts == nil {
+		a.batch.dropProvisionalKey()
+		return Receipt{}, false, nil
+	}
+	// A complete batch with a new identity is committed without rows, so that it advances its stream.
+	comparison.removeStoredRows(a.batch)
+	a.encodeBody()
+	receipt, err := a.commitLocked()
+	receipt.IsDuplicate = comparison.isComplete
+	return receipt, true, err
+}
+
+// moveToResentSession removes the number and the claims of the batch. A retry finds it by its content key.
+func (a *attempt) moveToResentSession() {
+	a.isResent = true
 	a.header.Stream.Session += resentSessionSuffix
 	a.header.Sequence, a.header.BaseSequence, a.header.Services = 0, 0, nil
 	a.header.IsDeclared, a.header.IsClosed = false, false
-	a.runUnlocked(func() { receipt, err = a.append(ctx, a.batch) })
-	receipt.Sequence = sequence
-	return receipt, err
-}
-
-func (a *attempt) newUnknownBatchError() error {
-	return model.Errorf(model.CodeConflict, "stored_count=%d of the batch's record_count=%d are already stored, and "+
-		"the batch index that would show whether it is a retry is lost or has expired; send only the others",
-		a.rowCount.count, a.batch.Counts.RecordCount)
-}
-
-// rejectExpiredRows reports the valid records of a duplicate that can have expired, unless all are stored. Those are
-// all of an expired time: once some rows of the batch are gone, an equal row that remains can be another batch's.
-// decoded is the Counts of this attempt.
-func (m *Manager) rejectExpiredRows(batch *Batch, decoded Counts, storedCount int) {
-	if int64(storedCount) >= decoded.RecordCount {
-		return
-	}
-	expiredThrough, laterCount := m.getExpiredThrough(batch.entry.header.Stream), 0
-	for _, recordTime := range batch.records.Records.Times {
-		if recordTime >= expiredThrough {
-			laterCount++
-		}
-	}
-	counts, retainedCount := &batch.Counts, int64(min(storedCount, laterCount))
-	if rejectedCount := decoded.RejectedCount + decoded.RecordCount - retainedCount; rejectedCount > counts.RejectedCount {
-		counts.RejectedCount, counts.RejectedMessage = rejectedCount, fmt.Sprintf(expiredRowsFormat, model.Time(expiredThrough))
-		counts.SampleCount, counts.HistogramCount = min(counts.SampleCount, retainedCount), min(counts.HistogramCount, retainedCount)
-	}
 }

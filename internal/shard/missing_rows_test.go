@@ -10,16 +10,17 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
-// storeWithRows has storedCount rows of every batch.
+// storeWithRows has the first storedCount rows of every batch.
 type storeWithRows struct {
 	FileStore
 	storedCount int
 }
 
-func (s storeWithRows) CountStoredRows(context.Context, *block.Block, model.EpochNumber) (int, error) {
-	return s.storedCount, nil
+func (s storeWithRows) FindStoredRows(_ context.Context, rows *block.Block, _ tier.RowQuery) ([]uint32, error) {
+	return listRowIndexes(min(s.storedCount, rows.RowCount)), nil
 }
 
 func (c *fakeCluster) setStoredRowCount(count int) {
@@ -48,17 +49,23 @@ func testResentBatches(t *testing.T, run func(*testing.T, *fakeCluster, testBatc
 	}
 }
 
-// requireOneMoreCopy checks that the first resend is stored, and no retry before or after the next flush.
-func (c *fakeCluster) requireOneMoreCopy(t *testing.T, batch testBatch) {
+// requireOneMoreCopy checks that the first resend stores the rows after the first storedCount, and that no retry
+// before or after the next flush stores any.
+func (c *fakeCluster) requireOneMoreCopy(t *testing.T, batch testBatch, storedCount int) {
 	t.Helper()
-	c.setStoredRowCount(0)
+	c.setStoredRowCount(storedCount)
 	if receipt := c.mustSend(t, batch); receipt.IsDuplicate || (batch.Sequence != 0 && receipt.Sequence != 1) {
-		t.Fatalf("a batch without stored rows has receipt=%+v, expected it to be stored", receipt)
+		t.Fatalf("a batch with missing rows has receipt=%+v, expected it to be stored", receipt)
+	}
+	if actual, expected := c.listLastEntryTimes(t), batch.recordTimes[storedCount:]; !slices.Equal(actual, expected) {
+		t.Errorf("the resend has stored times=%v, expected %v", actual, expected)
+	}
+	if c.isStoreDown = false; storedCount > 0 {
+		c.setStoredRowCount(len(batch.recordTimes))
 	}
 	if !c.mustSend(t, batch).IsDuplicate {
 		t.Error("an unflushed resend is stored again")
 	}
-	c.isStoreDown = false
 	c.flushAndRelease(t)
 	c.setStoredRowCount(len(batch.recordTimes))
 	if !c.mustSend(t, batch).IsDuplicate {
@@ -66,36 +73,64 @@ func (c *fakeCluster) requireOneMoreCopy(t *testing.T, batch testBatch) {
 	}
 }
 
-func TestRowsDecideWhetherABatchOfALostIndexIsStored(t *testing.T) {
-	testResentBatches(t, func(t *testing.T, cluster *fakeCluster, batch testBatch) {
-		cluster.moveIndexesToBucket(t)
-		manager := cluster.leader.replica.manager
-		manager.loseIndexObjects(false)
-		cluster.setStoredRowCount(1)
-		if _, err := cluster.send(t, batch); !model.HasCode(err, model.CodeConflict) {
-			t.Fatalf("a batch with a surviving row got error=%v, expected code=%s", err, model.CodeConflict)
-		}
-		cluster.requireOneMoreCopy(t, batch)
-	})
+// listLastEntryTimes returns the times of the rows that a follower decodes from the last log entry.
+func (c *fakeCluster) listLastEntryTimes(t *testing.T) []int64 {
+	logEntry, err := decodeEntry(c.log[len(c.log)-1].data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	replayed, err := logEntry.payload.decode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if replayed.Records.RowCount() > 0 && logEntry.header.Times != replayed.Times {
+		t.Errorf("the header has times=%v, expected %v", logEntry.header.Times, replayed.Times)
+	}
+	return replayed.Records.Times
 }
 
-func TestRetryOfExpiredRowsIsStoredOrReportsThem(t *testing.T) {
-	testResentBatches(t, func(t *testing.T, cluster *fakeCluster, batch testBatch) {
-		cluster.setStoredRowCount(0)
-		if !cluster.mustSend(t, batch).IsDuplicate {
-			t.Fatal("before any expiry, the batch index alone must decide")
+func TestRowsDecideWhetherABatchOfALostIndexIsStored(t *testing.T) {
+	for storedCount := range 3 {
+		testResentBatches(t, func(t *testing.T, cluster *fakeCluster, batch testBatch) {
+			cluster.moveIndexesToBucket(t)
+			cluster.leader.replica.manager.loseIndexObjects(false)
+			if storedCount < len(batch.recordTimes) {
+				cluster.requireOneMoreCopy(t, batch, storedCount)
+				return
+			}
+			if logLength := len(cluster.log); !cluster.mustSend(t, batch).IsDuplicate ||
+				len(cluster.log) > logLength && len(cluster.listLastEntryTimes(t)) > 0 {
+				t.Error("a batch whose rows have survived is stored again")
+			}
+		})
+	}
+}
+
+func TestRepeatableLineBesideALostIndexIsRefusedUnlessNumbered(t *testing.T) {
+	for _, metadata := range []Metadata{{BatchID: "a"}, {Sequence: 1}} {
+		cluster, batch := newTestCluster(t), newTestBatch(metadata, "body", -1)
+		cluster.mustSend(t, batch)
+		cluster.flushAndRelease(t)
+		cluster.moveIndexesToBucket(t)
+		cluster.leader.replica.manager.loseIndexObjects(false)
+		receipt, err := cluster.send(t, batch)
+		if receipt.IsDuplicate != (metadata.Sequence != 0) || model.HasCode(err, model.CodeConflict) == receipt.IsDuplicate {
+			t.Errorf("%+v: receipt=%+v error=%v", metadata, receipt, err)
 		}
-		cluster.expireFlushedPart(t)
-		cluster.setStoredRowCount(1)
-		decodedBatch := cluster.decodeBatch(batch)
-		receipt, err := cluster.leader.replica.manager.Append(t.Context(), Route{},
-			func() (*Batch, error) { return decodedBatch, nil })
-		if err != nil || !receipt.IsDuplicate || decodedBatch.Counts.RejectedCount != 2 {
-			t.Fatalf("receipt=%+v, counts=%+v, error=%v, expected 2 rejected records, since the row can be another batch's",
-				receipt, decodedBatch.Counts, err)
-		}
-		cluster.requireOneMoreCopy(t, batch)
-	})
+	}
+}
+
+func TestRetryOfExpiredRowsStoresThem(t *testing.T) {
+	for storedCount := range 2 {
+		testResentBatches(t, func(t *testing.T, cluster *fakeCluster, batch testBatch) {
+			cluster.setStoredRowCount(0)
+			if !cluster.mustSend(t, batch).IsDuplicate {
+				t.Fatal("before any expiry, the batch index alone must decide")
+			}
+			cluster.expireFlushedPart(t)
+			cluster.requireOneMoreCopy(t, batch, storedCount)
+		})
+	}
 }
 
 // storeWithTimes has each row whose time is in times.
@@ -104,13 +139,10 @@ type storeWithTimes struct {
 	times []int64
 }
 
-func (s storeWithTimes) CountStoredRows(_ context.Context, rows *block.Block, _ model.EpochNumber) (count int, _ error) {
-	for _, rowTime := range rows.GetTimes() {
-		if slices.Contains(s.times, rowTime) {
-			count++
-		}
-	}
-	return count, nil
+func (s storeWithTimes) FindStoredRows(_ context.Context, rows *block.Block, _ tier.RowQuery) ([]uint32, error) {
+	return slices.DeleteFunc(listRowIndexes(rows.RowCount), func(row uint32) bool {
+		return !slices.Contains(s.times, rows.GetTimes()[row])
+	}), nil
 }
 
 func TestExpiredUntimedRecordIsStoredAgainOrReported(t *testing.T) {
@@ -120,13 +152,14 @@ func TestExpiredUntimedRecordIsStoredAgainOrReported(t *testing.T) {
 		isUntimedRowStored, isOldRelease bool
 		expectsDuplicate                 bool
 		expectedRejectedCount            int64
+		expectedRowCount                 int
 	}{
-		{name: "expired"},
-		{name: "expired beside a timed record", offsets: []time.Duration{time.Second}},
+		{name: "expired", expectedRowCount: 1},
+		{name: "expired beside a timed record", offsets: []time.Duration{time.Second}, expectedRowCount: 2},
 		{name: "retained", isUntimedRowStored: true, expectsDuplicate: true},
 		{
 			name: "retained beside an expired record", offsets: []time.Duration{time.Second}, isUntimedRowStored: true,
-			expectsDuplicate: true, expectedRejectedCount: 1,
+			expectedRowCount: 1,
 		},
 		{name: "flushed by 0.4.0", isOldRelease: true, expectsDuplicate: true, expectedRejectedCount: 1},
 	} {
@@ -150,7 +183,8 @@ func TestExpiredUntimedRecordIsStoredAgainOrReported(t *testing.T) {
 			batch := cluster.decodeBatch(source)
 			receipt, err := leader.manager.Append(t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
 			if err != nil || receipt.IsDuplicate != testCase.expectsDuplicate ||
-				batch.Counts.RejectedCount != testCase.expectedRejectedCount {
+				batch.Counts.RejectedCount != testCase.expectedRejectedCount ||
+				!receipt.IsDuplicate && len(cluster.listLastEntryTimes(t)) != testCase.expectedRowCount {
 				t.Errorf("%+v, %+v: receipt=%+v, counts=%+v, error=%v", testCase, metadata, receipt, batch.Counts, err)
 			}
 		}
@@ -163,13 +197,13 @@ type storeWithLaterRows struct {
 	epoch model.EpochNumber
 }
 
-func (s storeWithLaterRows) CountStoredRows(
-	_ context.Context, rows *block.Block, lastEpoch model.EpochNumber,
-) (int, error) {
-	if lastEpoch != 0 && lastEpoch <= s.epoch {
-		return 0, nil
+func (s storeWithLaterRows) FindStoredRows(
+	_ context.Context, rows *block.Block, query tier.RowQuery,
+) ([]uint32, error) {
+	if query.LastEpoch != 0 && query.LastEpoch <= s.epoch {
+		return nil, nil
 	}
-	return rows.RowCount, nil
+	return listRowIndexes(rows.RowCount), nil
 }
 
 func TestExpiredBatchIsStoredAgainDespiteLaterRowsAndInvalidRecords(t *testing.T) {

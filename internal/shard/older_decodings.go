@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 
@@ -10,28 +11,46 @@ import (
 	"github.com/epochstore/epochstore/internal/otlp"
 )
 
-// searchDecodings calls search with the rows of the batch, and then with those of each older decoder version that
-// differ, since an earlier release can have stored its first attempt. It ends once search has found them all.
-func (b *Batch) searchDecodings(
-	ctx context.Context, search func(rows *block.Block, isCurrent bool) (areAllFound bool, err error),
-) (areAllFound bool, err error) {
-	rows, payload := b.GetBlock(), b.entry.payload
-	areAllFound, err = search(rows, true)
-	for payload.Options.Version--; payload.Options.Version > 0 && err == nil && !areAllFound; payload.Options.Version-- {
-		var records *otlp.Batch
-		if records, err = payload.decodeAgain(ctx); model.HasCode(err, model.CodeTooLarge) {
-			return false, nil
+// rowFinder returns the ascending indexes of those of rows that are stored.
+type rowFinder func(rows *block.Block) ([]uint32, error)
+
+// searchDecodings calls find with the rows of payload, and then with those of each older decoder version that differ,
+// since an earlier release can have stored its first attempt. It returns the longest result.
+func searchDecodings(ctx context.Context, payload Payload, find rowFinder) (storedRows []uint32, _ error) {
+	var rows *block.Block
+	rowCount, newestVersion := 0, cmp.Or(payload.Options.Version, otlp.Version)
+	for payload.Options.Version = newestVersion; payload.Options.Version > 0; payload.Options.Version-- {
+		records, err := payload.decodeAgain(ctx)
+		if rows != nil && model.HasCode(err, model.CodeTooLarge) {
+			break
 		} else if err != nil {
-			return false, err
+			return nil, err
 		}
 		olderRows := records.Records.ToBlock()
-		records.Release()
-		if olderRows.RowCount > 0 && !reflect.DeepEqual(olderRows, rows) {
-			rows = olderRows
-			areAllFound, err = search(rows, false)
+		if records.Release(); rows == nil {
+			rowCount = olderRows.RowCount
+		} else if olderRows.RowCount == 0 || reflect.DeepEqual(olderRows, rows) {
+			continue
+		}
+		rows = olderRows
+		switch foundRows, err := find(rows); {
+		case err != nil:
+			return nil, err
+		case len(foundRows) == rows.RowCount:
+			return listRowIndexes(rowCount), nil
+		case len(foundRows) > len(storedRows) && rows.RowCount == rowCount:
+			storedRows = foundRows
 		}
 	}
-	return areAllFound && err == nil, err
+	return storedRows, nil
+}
+
+func listRowIndexes(rowCount int) []uint32 {
+	rows := make([]uint32, rowCount)
+	for row := range rows {
+		rows[row] = uint32(row)
+	}
+	return rows
 }
 
 // decodeAgain is decode, within the node's limit on processors, for a payload whose memory is already reserved.

@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
 )
 
@@ -12,22 +15,36 @@ const (
 	maxChunkExcessBytes = 16 << 20
 )
 
-// DecodeOversizedBatch follows a DecodeBatch that has failed with refusal. A leader with a higher limit on the decoded
-// size can have stored the batch, so the result has no rows, and is a duplicate or gets refusal. It also gets
-// that if its stored rows can have expired, because they cannot be counted.
-func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData []byte, refusal error) (*Batch, error) {
-	options := &payload.Options
-	options.MaxDecodedBytes, options.KeepsDecodedLimit = 0, true
-	var chunkBytes int64
-	var times model.TimeRange
-	options.ChunkBytes = discardedChunkBytes
-	options.VisitChunk = func(chunk *block.Records) {
-		chunkBytes = 0
-		for _, rowTime := range chunk.Times {
-			times = times.Union(batchindex.GetInstant(rowTime))
-		}
+// oversizedRows describes the rows that DecodeOversizedBatch has discarded.
+type oversizedRows struct {
+	count         int
+	times         model.TimeRange
+	hasUntimedRow bool
+}
+
+func getTimeRange(rowTimes []int64) (times model.TimeRange) {
+	for _, rowTime := range rowTimes {
+		times = times.Union(batchindex.GetInstant(rowTime))
 	}
-	options.Reserve = func(sizeBytes int64) error {
+	return times
+}
+
+func setChunkVisitor(options *otlp.Options, visit func(*block.Records)) {
+	options.MaxDecodedBytes, options.KeepsDecodedLimit, options.Reserve = 0, true, nil
+	options.ChunkBytes, options.VisitChunk = discardedChunkBytes, visit
+}
+
+// DecodeOversizedBatch follows a DecodeBatch that has failed with refusal. A leader with a higher limit on the decoded
+// size can have stored the batch, so the result has no rows, and is a duplicate or gets an error.
+func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData []byte, refusal error) (*Batch, error) {
+	var chunkBytes int64
+	var rows oversizedRows
+	addChunk := func(chunk *block.Records) {
+		chunkBytes, rows.count, rows.times = 0, rows.count+chunk.RowCount(), rows.times.Union(getTimeRange(chunk.Times))
+		rows.hasUntimedRow = rows.hasUntimedRow || slices.Contains(chunk.Times, payload.Options.ReceiveTime)
+	}
+	setChunkVisitor(&payload.Options, addChunk)
+	payload.Options.Reserve = func(sizeBytes int64) error {
 		if chunkBytes += sizeBytes; chunkBytes > int64(len(decompressedData))+maxChunkExcessBytes {
 			return refusal
 		}
@@ -37,11 +54,49 @@ func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData 
 	if err != nil {
 		return nil, refusal
 	}
-	batch.oversizedTimes = times.Union(batch.GetTimes())
+	addChunk(batch.records.Records)
 	batch.removeAllRows()
 	batch.entry.contentKey = batch.hashContentKey(metadata.Stream) // No index has that of a batch that is not unique.
-	batch.RefusalIfNew = refusal
+	batch.oversized, batch.Counts.RecordCount, batch.RefusalIfNew = &rows, int64(rows.count), refusal
 	return batch, nil
+}
+
+// decodeInChunks calls visit with consecutive rows, which are valid during the call. The payload must have passed
+// DecodeBatch or DecodeOversizedBatch.
+func (p Payload) decodeInChunks(visit func(*block.Records)) (Counts, error) {
+	var rowCount int64
+	setChunkVisitor(&p.Options, func(chunk *block.Records) {
+		rowCount += int64(chunk.RowCount())
+		visit(chunk)
+	})
+	records, err := p.decode()
+	if err != nil {
+		return Counts{}, err
+	}
+	defer records.Release()
+	visit(records.Records)
+	counts := getCounts(records)
+	counts.RecordCount += rowCount
+	return counts, nil
+}
+
+// searchChunks is searchDecodings for an oversized batch, with only the newest decoder version.
+func searchChunks(payload Payload, find rowFinder) (storedRows []uint32, searchError error) {
+	firstRow := uint32(0)
+	_, err := payload.decodeInChunks(func(chunk *block.Records) {
+		var foundRows []uint32
+		if searchError == nil && chunk.RowCount() > 0 {
+			foundRows, searchError = find(chunk.ToBlock())
+		}
+		for _, row := range foundRows {
+			storedRows = append(storedRows, firstRow+row)
+		}
+		firstRow += uint32(chunk.RowCount())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return storedRows, searchError
 }
 
 func (b *Batch) removeAllRows() {

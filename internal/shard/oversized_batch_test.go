@@ -72,20 +72,24 @@ func TestOversizedBatchWithAHugeRowIsRefusedBeforeThatIsBuilt(t *testing.T) {
 	}
 }
 
-func TestOversizedBatchWhoseRowsCanHaveExpiredIsNoDuplicate(t *testing.T) {
+func TestOversizedBatchIsDividedOnlyIfNoRowIsStored(t *testing.T) {
 	refusal := model.Errorf(model.CodeTooLarge, "the decoded batch is too large")
-	for _, bodyBytes := range []int{1, discardedChunkBytes} { // The row is in the last chunk, or in an earlier one.
-		cluster := newTestCluster(t)
-		source := newTestBatch(Metadata{BatchID: "a"}, strings.Repeat("a", bodyBytes), time.Second)
-		cluster.mustSend(t, source)
-		cluster.flushAndRelease(t)
-		cluster.expireFlushedPart(t)
-		payload := cluster.decodeBatch(source).entry.payload
-		receipt, err := cluster.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) {
-			return DecodeOversizedBatch(&source.Metadata, payload, payload.Body, refusal)
-		})
-		if !errors.Is(err, refusal) {
-			t.Errorf("body_bytes=%d: is_duplicate=%t error=%v, expected the refusal", bodyBytes, receipt.IsDuplicate, err)
+	for _, bodyBytes := range []int{1, discardedChunkBytes} { // The rows are in the last chunk, or in earlier ones.
+		for storedCount, expectedCode := range []model.Code{model.CodeTooLarge, model.CodeConflict, ""} {
+			cluster := newTestCluster(t)
+			source := newTestBatch(Metadata{BatchID: "a"}, strings.Repeat("a", bodyBytes), time.Second, time.Minute)
+			cluster.mustSend(t, source)
+			cluster.flushAndRelease(t)
+			cluster.expireFlushedPart(t)
+			manager, payload := cluster.leader.replica.manager, cluster.decodeBatch(source).entry.payload
+			manager.options.Store = storeWithTimes{manager.options.Store, source.recordTimes[:storedCount]}
+			receipt, err := manager.Append(t.Context(), Route{}, func() (*Batch, error) {
+				return DecodeOversizedBatch(&source.Metadata, payload, payload.Body, refusal)
+			})
+			if receipt.IsDuplicate != (expectedCode == "") || !receipt.IsDuplicate && !model.HasCode(err, expectedCode) {
+				t.Errorf("body_bytes=%d stored_count=%d: is_duplicate=%t error=%v, expected code=%q",
+					bodyBytes, storedCount, receipt.IsDuplicate, err, expectedCode)
+			}
 		}
 	}
 }

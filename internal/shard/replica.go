@@ -245,6 +245,7 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 	record.Key = logEntry.contentKey
 	if record.Key != (batchindex.Key{}) {
 		record.IsID, record.NewestRowTime = false, header.Times.End-1
+		record.IsPartial = header.Times.IsEmpty() || len(logEntry.payload.Options.RefusedRows) > 0
 		record.IsUntimed = header.IndexTime == batchindex.Untimed
 		if !record.IsUntimed {
 			record.Time = header.IndexTime

@@ -13,43 +13,89 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
-func TestReplicasRemoveOnlyTheUniqueRestoredRows(t *testing.T) {
+// storeWithBackup takes the rows of its FileStore for restored ones.
+type storeWithBackup struct{ FileStore }
+
+func (storeWithBackup) CanHaveRestoredRows(string, model.Signal, model.TimeRange) bool { return true }
+
+// newRestoredCluster returns a cluster that has imported a backup with the rows of store and without indexes.
+func newRestoredCluster(t *testing.T, getStore func(FileStore) FileStore) *fakeCluster {
+	cluster := newTestCluster(t)
+	if err := cluster.leader.commitCommand(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 2}}); err != nil {
+		t.Fatal(err)
+	}
+	options := &cluster.leader.replica.manager.options
+	options.Store = storeWithBackup{getStore(options.Store)}
+	return cluster
+}
+
+func TestReplicasRemoveOnlyTheIdentifiedRestoredRows(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		refusedRows, restoredRows []uint32
-		expectedRows              []int
+		metadata                   Metadata
+		refusedRows                []uint32
+		restoredRows, expectedRows []int
 	}{
-		"precise time":       {nil, []uint32{0, 1}, []int{2, 3, 4}},
-		"whole second":       {nil, []uint32{0}, []int{0, 1, 2, 3, 4}},
-		"after refused rows": {[]uint32{0, 2}, []uint32{0, 1}, []int{4}},
+		"precise time":           {Metadata{BatchID: "a"}, nil, []int{0, 1}, []int{2, 3, 4}},
+		"whole second":           {Metadata{BatchID: "a"}, nil, []int{0}, []int{0, 1, 2, 3, 4}},
+		"two whole seconds":      {Metadata{BatchID: "a"}, nil, []int{0, 4}, []int{1, 2, 3}},
+		"those without an ID":    {Metadata{}, nil, []int{0, 4}, []int{0, 1, 2, 3, 4}},
+		"those without a source": {Metadata{BatchID: "a", IsAnonymous: true}, nil, []int{0, 4}, []int{0, 1, 2, 3, 4}},
+		"after refused rows":     {Metadata{BatchID: "a"}, []uint32{0, 2}, []int{1, 3}, []int{4}},
 	} {
-		source := newTestBatch(Metadata{BatchID: "a"}, "body", -1, time.Second, time.Minute, 2*time.Minute, 3*time.Minute)
-		payload := newTestCluster(t).decodeBatch(source).entry.payload
+		source := newTestBatch(testCase.metadata, "body", -1, time.Second, time.Minute, 2*time.Minute, 3*time.Minute-1)
+		listTimes := func(rows []int) (times []int64) {
+			for _, row := range rows {
+				times = append(times, source.recordTimes[row])
+			}
+			return times
+		}
+		cluster := newRestoredCluster(t, func(store FileStore) FileStore {
+			return storeWithTimes{store, listTimes(testCase.restoredRows)}
+		})
+		payload := cluster.decodeBatch(source).entry.payload
 		payload.Options.RefusedRows = testCase.refusedRows
 		batch, err := DecodeBatch(&source.Metadata, payload, payload.Body)
 		if err != nil {
 			t.Fatal(err)
 		}
-		isEmptied, err := batch.RemoveRestoredRows(t.Context(), func(context.Context, *block.Block) ([]uint32, error) {
-			return testCase.restoredRows, nil
-		})
-		if err != nil || isEmptied || batch.Counts.RejectedCount != int64(len(testCase.refusedRows)) {
-			t.Fatalf("%s: is_emptied=%t counts=%+v error=%v", name, isEmptied, batch.Counts, err)
+		receipt, err := cluster.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
+		if err != nil || receipt.IsDuplicate || batch.Counts.RejectedCount != int64(len(testCase.refusedRows)) {
+			t.Fatalf("%s: receipt=%+v counts=%+v error=%v", name, receipt, batch.Counts, err)
 		}
-		var expectedTimes []int64
-		for _, row := range testCase.expectedRows {
-			expectedTimes = append(expectedTimes, source.recordTimes[row])
+		if actual, expected := cluster.listLastEntryTimes(t), listTimes(testCase.expectedRows); !slices.Equal(actual, expected) {
+			t.Errorf("%s: times=%v, expected %v on every replica", name, actual, expected)
 		}
-		logEntry, err := decodeEntry(batch.entry.appendTrailer(batch.entry.appendBody(nil)))
-		if err != nil {
-			t.Fatal(err)
+	}
+}
+
+func TestRestoredStreamTellsANewBatchFromAResend(t *testing.T) {
+	for _, recordOffset := range []time.Duration{-time.Minute, time.Minute} { // Before and after RestorePoint.Time.
+		original, batch := newTestCluster(t), newTestBatch(Metadata{Sequence: 1}, "body", recordOffset)
+		original.raiseVersion()
+		original.mustSend(t, batch)
+		table := original.leader.replica.table.EncodeForBackup()
+		original.beginRestorePoint()
+		original.leader.followCatalog()
+		original.flushAndRelease(t)
+		original.catalog.GetRestorePoint().Time = testStartTime
+		restored := original.restoreIndexes(t)
+		restored.restoreStreams(t, table)
+		restored.leader.followCatalog()
+		options := &restored.leader.replica.manager.options
+		options.Store = storeWithBackup{options.Store}
+		resend, current := batch, newTestBatch(Metadata{BatchID: "a"}, "body", 2*time.Minute)
+		resend.Stream.Session, batch.Sequence = "second", 2
+		if !restored.mustSend(t, resend).IsDuplicate {
+			t.Errorf("record_offset=%s: the resend in a new session is stored again", recordOffset)
 		}
-		replayed, err := logEntry.payload.decode()
-		if err != nil || !slices.Equal(replayed.Records.Times, expectedTimes) ||
-			!slices.Equal(batch.GetBlock().GetTimes(), expectedTimes) || logEntry.header.Times != replayed.Times {
-			t.Errorf("%s: times=%v error=%v, expected %v on every replica", name, batch.GetBlock().GetTimes(), err,
-				expectedTimes)
+		if restored.mustSend(t, batch).IsDuplicate {
+			t.Errorf("record_offset=%s: the next batch of the restored session is taken for a resend", recordOffset)
+		}
+		if restored.mustSend(t, current).IsDuplicate {
+			t.Errorf("record_offset=%s: the newest batch of the source is compared with the restored rows", recordOffset)
 		}
 	}
 }
@@ -82,22 +128,21 @@ type storeWithBlock struct {
 	rows *block.Block
 }
 
-func (s storeWithBlock) CountStoredRows(_ context.Context, rows *block.Block, _ model.EpochNumber) (int, error) {
+func (s storeWithBlock) FindStoredRows(_ context.Context, rows *block.Block, _ tier.RowQuery) ([]uint32, error) {
 	if reflect.DeepEqual(rows, s.rows) {
-		return rows.RowCount, nil
+		return listRowIndexes(rows.RowCount), nil
 	}
-	return 0, nil
+	return nil, nil
 }
 
 func TestRestoredRowsOfAnOlderDecoderVersionAreFound(t *testing.T) {
-	store := storeWithBlock{rows: decodeLateExemplar(t, 2).GetBlock()}
-	isEmptied, err := decodeLateExemplar(t, 3).RemoveRestoredRows(t.Context(),
-		func(ctx context.Context, rows *block.Block) ([]uint32, error) {
-			count, err := store.CountStoredRows(ctx, rows, 0)
-			return []uint32{0, 1}[:count], err
-		})
-	if err != nil || !isEmptied {
-		t.Errorf("is_emptied=%t error=%v, expected a batch without rows", isEmptied, err)
+	cluster := newRestoredCluster(t, func(store FileStore) FileStore {
+		return storeWithBlock{store, decodeLateExemplar(t, 2).GetBlock()}
+	})
+	receipt, err := cluster.leader.replica.manager.Append(t.Context(), Route{},
+		func() (*Batch, error) { return decodeLateExemplar(t, 3), nil })
+	if err != nil || !receipt.IsDuplicate || len(cluster.listLastEntryTimes(t)) > 0 {
+		t.Errorf("receipt=%+v error=%v, expected a duplicate without rows", receipt, err)
 	}
 }
 

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -30,6 +32,8 @@ type lookupRequest struct {
 	Hash      uint64 `cbor:"5,keyasint,omitempty"` // Route.Hash.
 	// Spread is set if Shard is the home shard of a spread batch.
 	Spread *spreadUsage `cbor:"6,keyasint,omitempty"`
+	// CanCountRows permits lookupResponse.LostEpoch in place of an error for a lost object.
+	CanCountRows bool `cbor:"7,keyasint,omitempty"`
 }
 
 type lookupResponse struct {
@@ -39,6 +43,9 @@ type lookupResponse struct {
 	// KeyEpoch is batchindex.Search.KeyEpoch. It is zero for an unflushed batch, and from release 0.3.0.
 	KeyEpoch       model.EpochNumber `cbor:",omitempty"`
 	KeyFileEndTime int64             `cbor:",omitempty"` // See batchindex.Search. It is zero from release 0.4.0.
+	// LostEpoch is that of batchindex.Search, and Counts are those of the stored attempt. Release 0.5.0 sends neither.
+	LostEpoch model.EpochNumber `cbor:",omitempty"`
+	Counts    *storedCounts     `cbor:",omitempty"`
 	// HasLease is Batch.HasSpreadLease, and RefusesSpread means that no lease covers the batch.
 	HasLease      bool `cbor:",omitempty"`
 	RefusesSpread bool `cbor:",omitempty"`
@@ -50,6 +57,7 @@ func newLookupRequest(batch *Batch, route Route) lookupRequest {
 	return lookupRequest{
 		Shard: route.Shard, Key: batch.hashContentKey(stream), IndexTime: batch.entry.header.IndexTime,
 		IsUntimed: batch.records.NewestSentTime <= batchindex.Untimed, Hash: route.Hash,
+		CanCountRows: batch.canCountRows(batchindex.GetInstant(batch.entry.header.IndexTime)),
 	}
 }
 
@@ -128,42 +136,35 @@ func (m *Manager) callLookup(ctx context.Context, batch *Batch, route Route) (re
 	return response, err
 }
 
-// findAtRoute returns the receipt of an earlier attempt at route, or one without IsDuplicate.
+// findAtRoute returns the receipt of an earlier attempt at route, or one without IsDuplicate. It adds an attempt whose
+// rows are in doubt to batch.formerAttempts instead.
 func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (Receipt, error) {
 	response, err := m.callLookup(ctx, batch, route)
-	if err == nil && response.KeyEpoch != 0 {
-		response.IsDuplicate, err = m.hasRetainedRows(ctx, batch, route, response)
+	if err != nil {
+		return Receipt{}, err
+	}
+	earlier := earlierAttempt{
+		source: route.Source, lastEpoch: max(response.KeyEpoch, response.LostEpoch),
+		receiveTime: boundReceiveTime(response.KeyFileEndTime), counts: *cmp.Or(response.Counts, &storedCounts{}),
 	}
 	switch {
-	case err != nil || response.IsDuplicate:
+	case response.IsDuplicate && (response.KeyEpoch == 0 || !m.canLackRows(batch, earlier.receiveTime)):
+		batch.firstCounts = response.Counts
+		return response.Receipt, nil
 	case response.IsClaimed:
-		err = model.Errorf(model.CodeUnavailable, "another attempt of this batch is in progress in shard=%d", route.Shard)
+		return Receipt{}, model.Errorf(model.CodeUnavailable,
+			"another attempt of this batch is in progress in shard=%d", route.Shard)
 	case response.RefusesSpread:
-		err = errNoSpreadLease
+		return Receipt{}, errNoSpreadLease
+	case response.IsDuplicate:
+		earlier.evidence = hasKey
+	case response.LostEpoch != 0 && batch.hasTimedRow():
+		earlier.evidence = hasLostIndex
+	default:
+		return Receipt{}, nil
 	}
-	return response.Receipt, err
-}
-
-// hasRetainedRows reports whether retention can have left a row of a batch that the lookup at route has found. If so,
-// it rejects the others in batch.Counts.
-func (m *Manager) hasRetainedRows(ctx context.Context, batch *Batch, route Route, found lookupResponse) (bool, error) {
-	stream, times, isUntimed := batch.entry.header.Stream, batch.GetTimes(), batch.HasRecordAtReceiveTime()
-	receiveTime := firstReceiveTime{lowerBound: batchindex.BoundReceiveTime(found.KeyFileEndTime)}
-	if isUntimed {
-		times = times.Union(batchindex.GetInstant(receiveTime.lowerBound))
-	}
-	if !m.canHaveExpired(stream, times) {
-		return !m.canHaveExpired(stream, batch.oversizedTimes), nil
-	}
-	if err := m.options.Catalog.Sync(ctx); err != nil { // This node can lack the other shard's last flush.
-		return false, err
-	}
-	storedCount, err := m.countStoredRows(ctx, batch, earlierAttempt{route.Source, found.KeyEpoch, receiveTime})
-	if err != nil || storedCount == 0 && !isUntimed {
-		return false, err
-	}
-	m.rejectExpiredRows(batch, batch.Counts, storedCount)
-	return true, nil
+	batch.formerAttempts = append(batch.formerAttempts, earlier)
+	return Receipt{}, m.options.Catalog.Sync(ctx) // This node can lack the other shard's last flush.
 }
 
 func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (lookupResponse, error) {
@@ -182,29 +183,53 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 	if err := r.checkFenceLocked(request.Hash); err != nil {
 		return lookupResponse{}, err
 	}
-	response := lookupResponse{IsClaimed: r.leader.claimCounts[request.Key] > 0, Receipt: Receipt{
-		Sequence: r.leader.sequences[request.Key],
-		Position: model.LogPosition{Shard: r.shard, Index: r.table.Index},
-	}}
+	response := lookupResponse{IsClaimed: r.leader.claimCounts[request.Key] > 0}
+	response.Position = model.LogPosition{Shard: r.shard, Index: r.table.Index}
 	if request.Spread != nil {
 		r.answerSpreadLocked(&request, &response)
 	}
-	version, indexTimes := r.getIndexVersionLocked(), []model.TimeRange{batchindex.GetInstant(request.IndexTime)}
-	if request.IsUntimed { // As in findContentLocked.
+	var counts storedCounts
+	if sequence, isInMemory := r.leader.sequences[request.Key]; isInMemory {
+		for index := range counts {
+			counts[index] = r.leader.sequences[hashCountKey(request.Key, index)]
+		}
+		if r.findRecordLocked(request.Key).LogIndex <= getFlushedIndex(m.options.Catalog, r.shard) {
+			response.KeyEpoch, response.KeyFileEndTime = anyEpoch, time.Now().UnixNano()
+		}
+		response.IsDuplicate, response.Sequence, response.Counts = true, sequence, &counts
+		return response, nil
+	}
+	version := r.getIndexVersionLocked()
+	r.runUnlocked(func() {
+		var search batchindex.Search
+		search, err = r.searchFiles(ctx, &request, request.Key, version)
+		response.IsDuplicate, response.Sequence, response.KeyEpoch = search.Sequence != 0, search.Sequence, search.KeyEpoch
+		response.KeyFileEndTime, response.LostEpoch = search.KeyFileEndTime, search.LostEpoch
+		for index := 0; response.IsDuplicate && err == nil && index < len(counts) && (index == 0 || counts[0] != 0); index++ {
+			search, err = r.searchFiles(ctx, &request, hashCountKey(request.Key, index), version)
+			counts[index], response.Counts = search.Sequence, &counts
+		}
+	})
+	return response, err
+}
+
+// searchFiles is findContentLocked for a key that is filed like that of request.
+func (r *replica) searchFiles(
+	ctx context.Context, request *lookupRequest, key batchindex.Key, version batchindex.Version,
+) (combined batchindex.Search, err error) {
+	indexTimes := []model.TimeRange{batchindex.GetInstant(request.IndexTime)}
+	if request.IsUntimed {
 		indexTimes = append(indexTimes, batchindex.RecentlyFlushed, batchindex.GetInstant(batchindex.Untimed))
 	}
 	for _, times := range indexTimes {
-		if response.Sequence != 0 || version == (batchindex.Version{}) || err != nil {
+		if combined.Sequence != 0 || version == (batchindex.Version{}) || err != nil {
 			break
 		}
-		query := batchindex.Query{Key: request.Key, Times: times}
-		var search batchindex.Search
-		r.runUnlocked(func() { err = m.batchIndex.ContinueSearch(ctx, r.shard, version, query, &search) })
-		response.Sequence, response.KeyEpoch = search.Sequence, search.KeyEpoch
-		response.KeyFileEndTime = search.KeyFileEndTime
+		search := batchindex.Search{CanCountRows: request.CanCountRows && times.Start != batchindex.Untimed}
+		err = r.manager.batchIndex.ContinueSearch(ctx, r.shard, version, batchindex.Query{Key: key, Times: times}, &search)
+		combined.Combine(&search)
 	}
-	response.IsDuplicate = response.Sequence != 0
-	return response, err
+	return combined, err
 }
 
 // CanStreamPrecede reports whether a stream of a shard that this node leads can have begun by timeNanos. The oldest

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
 func TestDigestYieldsTheSourceAndKeyOfVersion1(t *testing.T) {
@@ -100,15 +102,17 @@ type storeWithRowsOfSource struct {
 	source string
 }
 
-func (s storeWithRowsOfSource) CountStoredRows(_ context.Context, rows *block.Block, _ model.EpochNumber) (int, error) {
+func (s storeWithRowsOfSource) FindStoredRows(
+	ctx context.Context, rows *block.Block, query tier.RowQuery,
+) ([]uint32, error) {
 	if rows.GetOrigin(0).Source != s.source {
-		return 0, nil
+		return nil, nil
 	}
-	return s.storedCount, nil
+	return s.storeWithRows.FindStoredRows(ctx, rows, query)
 }
 
-func TestExpiredBatchOfAFormerRouteIsStoredAgainOrReportsItsRows(t *testing.T) {
-	for storedCount, expectedRejectedCount := range []int64{0, 2, 0} {
+func TestExpiredBatchOfAFormerRouteStoresItsMissingRows(t *testing.T) {
+	for storedCount := range 3 {
 		cluster, source := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", 0, 1)
 		manager := cluster.leader.replica.manager
 		manager.setLeaderHint(0, cluster.transport.Self())
@@ -127,11 +131,14 @@ func TestExpiredBatchOfAFormerRouteIsStoredAgainOrReportsItsRows(t *testing.T) {
 		cluster.flushAndRelease(t)
 		cluster.expireFlushedPart(t)
 		manager.options.Store = storeWithRowsOfSource{storeWithRows{manager.options.Store, storedCount}, testStream.Source}
-		for _, expected := range []bool{storedCount > 0, true} {
-			if isDuplicate, rejectedCount := resend(source); isDuplicate != expected || rejectedCount != expectedRejectedCount {
-				t.Errorf("stored_count=%d: is_duplicate=%t rejected_count=%d, expected %t and %d",
-					storedCount, isDuplicate, rejectedCount, expected, expectedRejectedCount)
-			}
+		if isDuplicate, rejectedCount := resend(source); isDuplicate != (storedCount == 2) || rejectedCount != 0 ||
+			!isDuplicate && !slices.Equal(cluster.listLastEntryTimes(t), source.recordTimes[storedCount:]) {
+			t.Errorf("stored_count=%d: is_duplicate=%t rejected_count=%d", storedCount, isDuplicate, rejectedCount)
+		}
+		manager.options.Store = storeWithRows{manager.options.Store, 2}
+		if isDuplicate, rejectedCount := resend(source); !isDuplicate || rejectedCount != 0 {
+			t.Errorf("stored_count=%d: the next retry has is_duplicate=%t rejected_count=%d",
+				storedCount, isDuplicate, rejectedCount)
 		}
 		source.BatchID = "unflushed"
 		cluster.mustSend(t, source)

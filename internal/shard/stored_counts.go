@@ -2,8 +2,16 @@ package shard
 
 import (
 	"cmp"
+	"context"
+	"math"
 
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
 // Limits and clocks can change between two attempts of a batch, so the decoding of a retry does not tell what the first
@@ -24,13 +32,52 @@ func (c *Counts) getStored() storedCounts {
 	}
 }
 
-// setStored replaces the counts of a retry with those of the first attempt, if that had rejected records.
-func (c *Counts) setStored(counts storedCounts) {
-	if counts[0] != 0 && counts != c.getStored() {
-		c.RejectedCount, c.SampleCount = int64(counts[0]), int64(counts[1])
-		c.HistogramCount, c.ExemplarCount = int64(counts[2]), int64(counts[3])
-		c.RejectedMessage = earlierRejectionMessage
+// setFirstCounts replaces the counts of a duplicate with those of its first attempt, if that is known.
+func (m *Manager) setFirstCounts(ctx context.Context, batch *Batch) error {
+	counts, first := &batch.Counts, batch.firstCounts
+	switch {
+	case first == nil || *first == counts.getStored():
+	case first[0] != 0:
+		counts.RejectedCount, counts.SampleCount = int64(first[0]), int64(first[1])
+		counts.HistogramCount, counts.ExemplarCount = int64(first[2]), int64(first[3])
+		counts.RejectedMessage = earlierRejectionMessage
+	case !m.canPrecedeStoredCounts(batch):
+		return m.clearRejections(ctx, batch)
 	}
+	return nil
+}
+
+// clearRejections gives a duplicate the counts of a first attempt whose limits admitted every record, unless a record
+// is gone that this attempt cannot store.
+func (m *Manager) clearRejections(ctx context.Context, batch *Batch) error {
+	payload := batch.sentPayload
+	payload.Options.MinTime, payload.Options.MaxTime, payload.Options.RefusedRows = 0, 0, nil
+	payload.Options.Limits = otlp.Limits{MaxAttributeCount: math.MaxInt32, MaxNestingDepth: math.MaxInt32}
+	var counts Counts
+	var times model.TimeRange
+	err := admission.Run(ctx, func(context.Context) (err error) {
+		counts, err = payload.decodeInChunks(func(chunk *block.Records) { times = times.Union(getTimeRange(chunk.Times)) })
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if m.getRowPresence(batch, times) != catalog.RowsHaveFiles {
+		storedRows, err := searchChunks(payload, func(rows *block.Block) ([]uint32, error) {
+			return m.options.Store.FindStoredRows(ctx, rows, tier.RowQuery{})
+		})
+		if err != nil || int64(len(storedRows)) < counts.RecordCount {
+			return wrapSearchError(err)
+		}
+	}
+	batch.Counts = counts
+	return nil
+}
+
+// canPrecedeStoredCounts reports whether a release without storedCounts can have stored batch.
+func (m *Manager) canPrecedeStoredCounts(batch *Batch) bool {
+	upgradeTime := m.options.Catalog.State().GetVersion040Time()
+	return upgradeTime != 0 && batch.GetOldestTime() <= upgradeTime+int64(maxIndexTimeLead)
 }
 
 // getIdentityKey returns the key by which a retry finds the entry, or zero.
@@ -48,6 +95,15 @@ func (r *replica) addCountRecordsLocked(logEntry *entry, record batchindex.Recor
 			r.addRecordLocked(record)
 		}
 	}
+}
+
+// findFirstCountsLocked is findStoredCountsLocked, but nil for a duplicate whose key has expired.
+func (a *attempt) findFirstCountsLocked() *storedCounts {
+	counts := a.findStoredCountsLocked()
+	if a.batch.precedesRetention() && a.findContentLocked(a.batch.entry.contentKey) == 0 {
+		return nil
+	}
+	return &counts
 }
 
 // findStoredCountsLocked returns the counts of the first attempt of a duplicate, like findLocked.

@@ -61,3 +61,32 @@ func TestRetryFromBeforeRetentionIsADuplicate(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryUnderLowerLimitsReportsNoRejection(t *testing.T) {
+	for name, metadata := range map[string]Metadata{"sequence": {Sequence: 1}, "ID": {BatchID: "a"}, "payload": {}} {
+		for _, validDuration := range []time.Duration{time.Second, time.Hour} { // One record stays valid, or none.
+			cluster, source := newTestCluster(t), newTestBatch(metadata, "body", 0, time.Minute)
+			cluster.mustSend(t, source)
+			source.minTime = testStartTime + int64(validDuration)
+			for step := range 2 {
+				retry := cluster.decodeBatch(source)
+				receipt, err := cluster.leader.replica.manager.Append(t.Context(), Route{},
+					func() (*Batch, error) { return retry, nil })
+				if err != nil || !receipt.IsDuplicate || retry.Counts != (Counts{RecordCount: 2}) {
+					t.Errorf("%s, step=%d: receipt=%+v counts=%+v error=%v, expected a duplicate without rejections",
+						name, step, receipt, retry.Counts, err)
+				}
+				cluster.flushAndRelease(t)
+			}
+		}
+	}
+}
+
+func TestRejectedBatchWithoutAnIDIsStoredOnceTheLimitsAdmitIt(t *testing.T) {
+	cluster, source := newTestCluster(t), newTestBatch(Metadata{}, "body", 0)
+	for _, source.minTime = range []int64{testStartTime + int64(time.Hour), testStartTime + int64(time.Hour), 0} {
+		if cluster.mustSend(t, source).IsDuplicate {
+			t.Errorf("min_time=%d: a batch of which no record is stored is a duplicate", source.minTime)
+		}
+	}
+}

@@ -12,7 +12,7 @@ func TestSearchForStoredRowsIsRefusedBesideTooManyOthers(t *testing.T) {
 	if err := store.rowSearchSlots.Acquire(t.Context(), "b", maxRowSearchCount); err != nil {
 		t.Fatal(err)
 	}
-	_, err := store.CountStoredRows(t.Context(), &block.Block{Tenant: "a", RowCount: 1}, 0)
+	_, err := store.FindStoredRows(t.Context(), &block.Block{Tenant: "a", RowCount: 1}, RowQuery{})
 	if err == nil || !model.AsError(err).IsRetryable() {
 		t.Errorf("a search beside %d others has error=%v, expected a retryable one", maxRowSearchCount, err)
 	}

@@ -33,6 +33,7 @@ type Store struct {
 	coldRanges *RangeCache
 
 	rowSearchSlots *admission.Semaphore
+	restoredTimes  restoredTimes
 	absentObjects  sync.Map // By CopyID, the time.Time at which lookUpSearchedObject has first missed an object.
 	// ListManifestParts is that of the Options.
 	ListManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error)

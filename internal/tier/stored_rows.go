@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -40,57 +39,73 @@ func newRowSearchSlots() *admission.Semaphore {
 	return admission.NewSemaphore(admission.SemaphoreOptions{Capacity: maxRowSearchCount, QueueLimits: limits})
 }
 
-// hashOrigin omits a shared source, whose name depends on the shard count.
-func hashOrigin(origin []byte) xxh3.Uint128 {
-	identity, source, rest := block.SplitOriginAtSource(origin)
+// splitOrigin is block.SplitOriginAtSource without a shared source, whose name depends on the shard count.
+func splitOrigin(origin []byte) (identity, source, rest []byte) {
+	identity, source, rest = block.SplitOriginAtSource(origin)
 	if bytes.HasPrefix(source, []byte(model.SharedSourcePrefix)) {
 		source = nil
 	}
+	return identity, source, rest
+}
+
+func hashOrigin(origin []byte) xxh3.Uint128 {
+	identity, source, rest := splitOrigin(origin)
 	return xxh3.Hash128(slices.Concat(identity, wire.AppendBytes(nil, source), rest))
 }
 
-// hashOrigins returns the hashOrigin of each row.
-func hashOrigins(rows *block.Block) []xxh3.Uint128 {
-	column := rows.FindColumn(block.ColumnOrigin, block.Bytes)
-	hashes, hashesByCode := make([]xxh3.Uint128, rows.RowCount), make([]xxh3.Uint128, column.Dictionary.Len())
-	for row, code := range column.Codes {
-		if hashesByCode[code] == (xxh3.Uint128{}) {
-			hashesByCode[code] = hashOrigin(column.Dictionary.Get(code))
-		}
-		hashes[row] = hashesByCode[code]
-	}
-	return hashes
+// hashSender hashes the service and the source of an origin.
+func hashSender(origin []byte) xxh3.Uint128 {
+	_, source, _ := splitOrigin(origin)
+	return xxh3.Hash128(append(wire.AppendBytes(nil, source), block.GetOriginService(origin)...))
 }
 
-// rowSearch is the state of findStoredRows.
+// mapOrigins returns, for each row, the result of compute for its origin. It calls compute once for each origin.
+func mapOrigins[Result any](rows *block.Block, compute func(origin []byte) Result) []Result {
+	column := rows.FindColumn(block.ColumnOrigin, block.Bytes)
+	results, firstRows := make([]Result, rows.RowCount), make([]int, column.Dictionary.Len())
+	for row, code := range column.Codes {
+		if firstRows[code] == 0 { // The rows count from 1 there.
+			firstRows[code], results[row] = row+1, compute(column.Dictionary.Get(code))
+		}
+		results[row] = results[firstRows[code]-1]
+	}
+	return results
+}
+
+func hashOrigins(rows *block.Block) []xxh3.Uint128 { return mapOrigins(rows, hashOrigin) }
+
+// RowQuery selects the parts in which FindStoredRows searches.
+type RowQuery struct {
+	// LastEpoch, unless it is zero, excludes the parts that have only rows of later epochs.
+	LastEpoch model.EpochNumber
+	// IsRestored selects the parts of restored backups, and also compares versionedColumns.
+	IsRestored bool
+	// AcceptsPartialGroups also returns the rows of a group that is not stored whole. See rowGroup.
+	AcceptsPartialGroups bool
+}
+
+func (q RowQuery) selects(entry *catalog.Part) bool {
+	return (!q.IsRestored || canBeRestored(entry)) &&
+		(q.LastEpoch == 0 || entry.Kind == catalog.Manifest || entry.GetFirstCommitEpoch() <= q.LastEpoch)
+}
+
+// rowSearch is the state of FindStoredRows.
 type rowSearch struct {
+	RowQuery
+	rows         *block.Block
+	hasMask      bool // In rows.
 	selector     catalog.Selector
 	times        []int64               // Sorted.
 	missingCount map[xxh3.Uint128]int  // By the hash of the rows that have not been found.
-	origins      map[xxh3.Uint128]bool // By hashOrigin.
-	// isExact also compares versionedColumns.
-	isExact bool
+	isCandidate  map[xxh3.Uint128]bool // By hashOrigin, for the origins of rows and the stored ones so far.
+	// unequalRows has the stored candidates that equal none of rows, but can by masks. Its keys are the hashes of the
+	// unmaskable values of rows.
+	unequalRows map[xxh3.Uint128][]maskableTexts
 }
 
-// CountStoredRows returns how many of rows equal a row of their own in a live part that is not damaged. Unless
-// lastEpoch is zero, it skips the parts that have only rows of later epochs.
-func (s *Store) CountStoredRows(
-	ctx context.Context, rows *block.Block, lastEpoch model.EpochNumber,
-) (storedCount int, err error) {
-	groups, err := s.findStoredRows(ctx, rows, false, func(entry *catalog.Part) bool {
-		return lastEpoch == 0 || entry.Kind == catalog.Manifest || entry.GetFirstCommitEpoch() <= lastEpoch
-	})
-	for _, group := range groups {
-		if len(group.foundRows) >= group.missingCount { // Otherwise they are equal rows of another batch.
-			storedCount += len(group.foundRows)
-		}
-	}
-	return storedCount, err
-}
-
-func (s *Store) findStoredRows(
-	ctx context.Context, rows *block.Block, isExact bool, isSelected func(*catalog.Part) bool,
-) ([]rowGroup, error) {
+// FindStoredRows returns the ascending indexes of those of rows that have a row of their own in a live part that is not
+// damaged. That is equal apart from masks.
+func (s *Store) FindStoredRows(ctx context.Context, rows *block.Block, query RowQuery) ([]uint32, error) {
 	if rows.RowCount == 0 {
 		return nil, nil
 	}
@@ -98,9 +113,23 @@ func (s *Store) findStoredRows(
 		return nil, err
 	}
 	defer s.rowSearchSlots.Release(rows.Tenant, 1)
-	search := rowSearch{
-		origins: map[xxh3.Uint128]bool{},
-		times:   slices.Sorted(slices.Values(rows.GetTimes())), missingCount: map[xxh3.Uint128]int{}, isExact: isExact,
+	search := newRowSearch(rows, query)
+	absenceError, err := s.searchParts(ctx, search)
+	if err != nil {
+		return nil, err
+	}
+	storedRows, err := search.listStoredRows(ctx)
+	if err == nil && len(storedRows) < rows.RowCount {
+		err = absenceError
+	}
+	return storedRows, err
+}
+
+func newRowSearch(rows *block.Block, query RowQuery) *rowSearch {
+	search := &rowSearch{
+		RowQuery: query, rows: rows, hasMask: hasMaskedValue(rows), times: slices.Sorted(slices.Values(rows.GetTimes())),
+		missingCount: map[xxh3.Uint128]int{}, isCandidate: map[xxh3.Uint128]bool{},
+		unequalRows: map[xxh3.Uint128][]maskableTexts{},
 	}
 	search.selector = catalog.Selector{
 		Tenant: rows.Tenant, Signals: []model.Signal{rows.Signal},
@@ -109,25 +138,24 @@ func (s *Store) findStoredRows(
 	origins := &rows.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary
 	for code := range uint32(origins.Len()) {
 		search.selector.Services = append(search.selector.Services, string(block.GetOriginService(origins.Get(code))))
+		search.isCandidate[hashOrigin(origins.Get(code))] = true
 	}
 	slices.Sort(search.selector.Services)
-	for _, hash := range hashOrigins(rows) {
-		search.origins[hash] = true
-	}
-	hashes := search.hashRows(rows)
-	for _, hash := range hashes {
+	for _, hash := range search.hashRows(rows) {
 		search.missingCount[hash]++
 	}
-	err := s.searchParts(ctx, &search, func(entry *catalog.Part) bool {
-		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times) && isSelected(entry)
-	})
-	return search.groupRows(rows, hashes), err
+	for _, hash := range hashUnmaskableValues(rows) {
+		search.unequalRows[hash] = nil
+	}
+	return search
 }
 
 // searchParts takes a part or a manifest file that is damaged for good for one without rows, because a refusal would
-// stop the batch's stream until an operator acts. One that can still appear fails only a search that lacks rows.
-func (s *Store) searchParts(ctx context.Context, search *rowSearch, isSelected func(*catalog.Part) bool) error {
-	var absenceError error
+// stop the batch's stream until an operator acts. It returns absenceError for one that can still appear.
+func (s *Store) searchParts(ctx context.Context, search *rowSearch) (absenceError, _ error) {
+	isSelected := func(entry *catalog.Part) bool {
+		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times) && search.selects(entry)
+	}
 	readUnlessDamaged := func(entry *catalog.Part, read func() error) error {
 		switch exists, remainingTime, err := s.lookUpSearchedObject(ctx, entry); {
 		case err != nil:
@@ -159,10 +187,7 @@ func (s *Store) searchParts(ctx context.Context, search *rowSearch, isSelected f
 			return search.searchPart(ctx, reader)
 		})
 	}
-	if err == nil && len(search.missingCount) > 0 {
-		return absenceError
-	}
-	return err
+	return absenceError, err
 }
 
 // lookUpSearchedObject spares a batch the retries of a read. For a missing or truncated object, it returns the rest of
@@ -191,41 +216,73 @@ func (s *Store) lookUpSearchedObject(
 	return false, s.Bucket.Client.GetRetryTimeout() - time.Since(firstTime.(time.Time)), nil
 }
 
-// rowGroup has the rows of a batch with one origin and shortest time window, which parts keep together.
+// rowGroup identifies the rows of a batch with one origin and shortest time window. Parts keep those together, so if only
+// some have an equal row, that is another batch's.
 type rowGroup struct {
-	foundRows    []uint32
-	missingCount int
+	origin      xxh3.Uint128
+	windowStart int64
 }
 
-// groupRows ends the search.
-func (r *rowSearch) groupRows(rows *block.Block, hashes []xxh3.Uint128) []rowGroup {
-	type groupKey struct {
-		origin      xxh3.Uint128
-		windowStart int64
-	}
-	groups := map[groupKey]rowGroup{}
-	for row, origin := range hashOrigins(rows) {
-		key := groupKey{origin, model.FloorTime(rows.GetTimes()[row], int64(MinWindowDuration))}
-		group := groups[key]
+// listStoredRows ends the search.
+func (r *rowSearch) listStoredRows(ctx context.Context) (storedRows []uint32, _ error) {
+	groups, isPartial := make([]rowGroup, r.rows.RowCount), map[rowGroup]bool{}
+	hashes, unmaskableHashes := r.hashRows(r.rows), hashUnmaskableValues(r.rows)
+	for row, origin := range hashOrigins(r.rows) {
+		groups[row] = rowGroup{origin, model.FloorTime(r.rows.GetTimes()[row], int64(MinWindowDuration))}
 		if r.missingCount[hashes[row]] > 0 {
-			r.missingCount[hashes[row]]--
-			group.missingCount++
-		} else {
-			group.foundRows = append(group.foundRows, uint32(row))
+			if r.missingCount[hashes[row]]--; !r.takeMaskedRow(row, unmaskableHashes[row]) {
+				isPartial[groups[row]] = true
+				if err := ctx.Err(); err != nil {
+					return nil, err
+				}
+				continue
+			}
 		}
-		groups[key] = group
+		storedRows = append(storedRows, uint32(row))
 	}
-	return slices.Collect(maps.Values(groups))
+	return slices.DeleteFunc(storedRows, func(row uint32) bool {
+		// Changed limits can have divided a group. A line whose time is finer than a millisecond is rarely repeated.
+		isUnique := !r.IsRestored && r.rows.GetTimes()[row]%int64(time.Millisecond) != 0
+		return isPartial[groups[row]] && !r.AcceptsPartialGroups && !isUnique
+	}), nil
+}
+
+// takeMaskedRow removes one of unequalRows that differs from row only by masks, and reports whether there was one.
+func (r *rowSearch) takeMaskedRow(row int, unmaskableHash xxh3.Uint128) bool {
+	candidates := r.unequalRows[unmaskableHash]
+	if len(candidates) == 0 {
+		return false
+	}
+	texts := listMaskableTexts(r.rows.Take([]uint32{uint32(row)}))[0]
+	rowHasMask := texts.hasMask()
+	index := slices.IndexFunc(candidates, func(candidate maskableTexts) bool {
+		return texts.canEqual(candidate) && (rowHasMask || candidate.hasMask())
+	})
+	if index >= 0 {
+		r.unequalRows[unmaskableHash] = slices.Delete(candidates, index, index+1)
+	}
+	return index >= 0
 }
 
 // hashRows returns, for each row, the sum of the hashes of its values.
 func (r *rowSearch) hashRows(rows *block.Block) []xxh3.Uint128 {
-	hashes := hashOrigins(rows)
+	return addValueHashes(hashOrigins(rows), rows, func(name string) bool {
+		return name != block.ColumnOrigin && (r.IsRestored || !slices.Contains(versionedColumns, name))
+	})
+}
+
+// hashUnmaskableValues is hashRows for the values that no mask and no decoder version changes.
+func hashUnmaskableValues(rows *block.Block) []xxh3.Uint128 {
+	return addValueHashes(mapOrigins(rows, hashSender), rows, func(name string) bool {
+		return !isMaskable(name) && !slices.Contains(versionedColumns, name)
+	})
+}
+
+func addValueHashes(hashes []xxh3.Uint128, rows *block.Block, isHashed func(column string) bool) []xxh3.Uint128 {
 	var buffer []byte
 	for index := range rows.Columns {
 		column := &rows.Columns[index]
-		if column.Name == block.ColumnOrigin || slices.Contains(positionColumns, column.Name) ||
-			!r.isExact && slices.Contains(versionedColumns, column.Name) {
+		if slices.Contains(positionColumns, column.Name) || !isHashed(column.Name) {
 			continue
 		}
 		for valueIndex := range column.Len() {
@@ -262,8 +319,8 @@ func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
 			return err
 		}
 		var candidateRows []uint32
-		for row, origin := range hashOrigins(rows) {
-			if _, exists := slices.BinarySearch(r.times, rows.GetTimes()[row]); exists && r.origins[origin] {
+		for row, isCandidate := range mapOrigins(rows, r.isCandidateOrigin) {
+			if _, exists := slices.BinarySearch(r.times, rows.GetTimes()[row]); exists && isCandidate {
 				candidateRows = append(candidateRows, uint32(row))
 			}
 		}
@@ -273,11 +330,50 @@ func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
 		if rows, err = reader.ReadRows(ctx, index, nil, candidateRows); err != nil {
 			return err
 		}
-		for _, hash := range r.hashRows(rows) {
-			if r.missingCount[hash]--; r.missingCount[hash] <= 0 {
-				delete(r.missingCount, hash)
-			}
-		}
+		r.addCandidates(rows)
 	}
 	return nil
+}
+
+// isCandidateOrigin reports whether a stored origin equals one of the searched rows, apart from masks.
+func (r *rowSearch) isCandidateOrigin(stored []byte) bool {
+	hash := hashOrigin(stored)
+	isCandidate, isKnown := r.isCandidate[hash]
+	if isKnown || !r.hasMask && !hasMask(stored) {
+		return isCandidate
+	}
+	origins := &r.rows.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary
+	sender, texts := hashSender(stored), maskableTexts{}.addOrigin(block.ParseOrigin(stored))
+	for code := uint32(0); int(code) < origins.Len() && !isCandidate; code++ {
+		origin := origins.Get(code)
+		isCandidate = hashSender(origin) == sender && texts.canEqual(maskableTexts{}.addOrigin(block.ParseOrigin(origin)))
+	}
+	r.isCandidate[hash] = isCandidate
+	return isCandidate
+}
+
+func (r *rowSearch) addCandidates(rows *block.Block) {
+	var unequalRows []uint32
+	for row, hash := range r.hashRows(rows) {
+		switch r.missingCount[hash] {
+		case 0:
+			unequalRows = append(unequalRows, uint32(row))
+		case 1:
+			delete(r.missingCount, hash)
+		default:
+			r.missingCount[hash]--
+		}
+	}
+	if len(unequalRows) == 0 || !r.hasMask && !hasMaskedValue(rows) {
+		return
+	}
+	hashes := hashUnmaskableValues(rows)
+	unequalRows = slices.DeleteFunc(unequalRows, func(row uint32) bool {
+		_, exists := r.unequalRows[hashes[row]]
+		return !exists
+	})
+	for index, texts := range listMaskableTexts(rows.Take(unequalRows)) {
+		hash := hashes[unequalRows[index]]
+		r.unequalRows[hash] = append(r.unequalRows[hash], texts)
+	}
 }

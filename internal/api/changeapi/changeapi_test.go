@@ -87,6 +87,16 @@ func testRecordedChanges(t *testing.T, urls []string) {
 			t.Errorf("request index=%d has duplicate=%t", index, receipt.IsDuplicate)
 		}
 	}
+	for _, precision := range []time.Duration{time.Second, time.Millisecond} {
+		request := client.ChangeRequest{Kind: "job", ID: precision.String(), Time: start.Truncate(precision)}
+		for index, id := range []string{request.ID, request.ID, request.ID + " again"} {
+			request.ID = id
+			receipt, err := newClient(t, urls[index], "repeated").RecordChange(t.Context(), request)
+			if err != nil || receipt.IsDuplicate != (index == 1) {
+				t.Errorf("precision=%s index=%d: duplicate=%t error=%v", precision, index, receipt.IsDuplicate, err)
+			}
+		}
+	}
 	const flags = "flag  [cart ledger] []; flag  [cart ledger] []"
 	list, actual := listChanges(t, store, client.ChangeFilter{}, tokens...)
 	if expected := "release 2.4.1 [ledger] []; " + flags + "; infrastructure  [] [node-7]"; actual != expected ||

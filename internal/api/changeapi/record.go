@@ -83,7 +83,7 @@ func (h handlers) recordChange(writer http.ResponseWriter, request *http.Request
 	// Coverage waits for no further record of a closed source.
 	result, err := h.ingester.Write(request.Context(), ingest.Request{
 		Tenant: api.GetTenant(request), Signal: model.Logs, Format: otlp.FormatOTLP, Body: payload, Closed: true,
-		RemoteAddress: request.RemoteAddr,
+		RemoteAddress: request.RemoteAddr, BatchID: getBatchID(changeTime),
 	})
 	if err != nil {
 		return err
@@ -94,6 +94,15 @@ func (h handlers) recordChange(writer http.ResponseWriter, request *http.Request
 	return api.WriteJSON(writer, http.StatusOK, client.ChangeReceipt{
 		Time: changeTime.UTC(), IsDuplicate: result.Duplicate, CommitToken: model.FormatCommitToken(result.Position),
 	})
+}
+
+// getBatchID makes equal changes one batch. A time finer than a millisecond does that by itself, and an ID would change
+// the key that earlier releases have stored for it.
+func getBatchID(changeTime model.Time) string {
+	if changeTime%model.Time(time.Millisecond) != 0 {
+		return ""
+	}
+	return "change"
 }
 
 // encodeRecord returns the OTLP request of c. Equal changes have equal bytes, so that a retry is a duplicate.

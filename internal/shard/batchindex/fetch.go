@@ -37,14 +37,18 @@ func (b *Index) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte, err
 	for _, peer := range b.listPeers(entry.Log.Shard) {
 		sources = append(sources, func(ctx context.Context) ([]byte, error) { return b.readPeerCopy(ctx, peer, entry) })
 	}
-	if entry.GetTier() == model.Cold {
-		sources = append(sources, readStore, func(ctx context.Context) ([]byte, error) {
-			if !b.store.IsLost(ctx, entry) {
-				return nil, errIndexIsNeeded
-			}
-			return []byte(indexFileMagic), nil
-		})
-	} else {
+	substituteIfLost := func(ctx context.Context) ([]byte, error) {
+		if !isAbandoned(entry) && !b.store.IsLost(ctx, entry) {
+			return nil, errIndexIsNeeded
+		}
+		return []byte(indexFileMagic), nil
+	}
+	switch {
+	case isAbandoned(entry):
+		sources = append(sources, substituteIfLost)
+	case entry.GetTier() == model.Cold:
+		sources = append(sources, readStore, substituteIfLost)
+	default:
 		sources = slices.Insert(sources, 0, readStore)
 	}
 	data, err := admission.Hedge(ctx, admission.HedgeOptions{AttemptCount: len(sources), Delay: indexHedgeDelay},
@@ -60,10 +64,13 @@ func (b *Index) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte, err
 	return data, err
 }
 
+// isAbandoned reports whether the operator has given up the last copy of a file. Unlike an object, it cannot return.
+func isAbandoned(entry *catalog.Part) bool { return len(entry.Locations) == 0 }
+
 // skipLostFile fails unless search can do without a lost file.
 func (b *Index) skipLostFile(ctx context.Context, entry *catalog.Part, search *Search) error {
-	if search.CanCountRows {
-		search.HasLostFile = true
+	search.LostEpoch = max(search.LostEpoch, entry.BeginEpoch)
+	if search.CanCountRows || isAbandoned(entry) {
 		return nil
 	}
 	if _, isKnown := b.filesWithoutRows.Load(entry.ID); !isKnown && !b.store.IsLostWithRows(ctx, entry) {

@@ -42,6 +42,8 @@ type Record struct {
 	IsUntimed     bool
 	IsStream      bool // The key is that of a spilled stream. Such a record is untimed.
 	IsID          bool // The key has no payload digest, and is found only within opaqueIDWindow.
+	// IsPartial means that the entry at LogIndex lacks rows of the payload, which can be in parts. It is not stored.
+	IsPartial bool
 }
 
 // indexFile is the content of a batch index file. docs/formats/batch-index.md describes it.

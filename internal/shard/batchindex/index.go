@@ -135,8 +135,16 @@ type Search struct {
 	// KeyEpoch is the newest of the files with the key. No row of their batches was committed later.
 	KeyEpoch       model.EpochNumber
 	KeyFileEndTime int64 // The latest end of the time ranges of those files.
-	// With CanCountRows, a lost file only sets HasLostFile, and the caller looks for the rows of its batch instead.
-	CanCountRows, HasLostFile bool
+	// LostEpoch is the KeyEpoch that a lost file would give if it had the key, or zero without such a file.
+	LostEpoch model.EpochNumber
+	// CanCountRows means that the caller can look for the rows of its batch instead of waiting for a lost object.
+	CanCountRows bool
+}
+
+// Combine adds the findings of another search for the same key.
+func (s *Search) Combine(other *Search) {
+	s.Sequence, s.KeyFileEndTime = max(s.Sequence, other.Sequence), max(s.KeyFileEndTime, other.KeyFileEndTime)
+	s.KeyEpoch, s.LostEpoch = max(s.KeyEpoch, other.KeyEpoch), max(s.LostEpoch, other.LostEpoch)
 }
 
 // ContinueSearch advances search to version.
@@ -196,6 +204,7 @@ func (b *Index) ContinueSearch(
 		}
 	}
 	search.Version = version
+	search.LostEpoch = max(search.LostEpoch, b.catalog.State().FindLostIndexEpoch(query.Times))
 	return nil
 }
 

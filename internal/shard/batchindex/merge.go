@@ -127,7 +127,7 @@ func planIndexMerges(files []*catalog.Part, leaseTime time.Duration, reacceptedT
 
 // removeFilesOfExpiredRows removes the files of a partition that can predate a raise of the retention: its large and
 // its oldest ones. A merge would give their keys a later epoch, so that the rows of other resent batches would count as
-// those of their batches. See attempt.findLastEpoch.
+// those of their batches. See Search.KeyEpoch.
 func removeFilesOfExpiredRows(partition []*catalog.Part, reacceptedTimes model.TimeRange) []*catalog.Part {
 	if reacceptedTimes.IsEmpty() {
 		return partition

@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
@@ -130,7 +131,8 @@ func TestStoredRowsAreCountedInAllSurvivingParts(t *testing.T) {
 		t.Helper()
 		var actual int
 		waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
-			actual, err = store.CountStoredRows(t.Context(), rows, 0)
+			storedRows, err := store.FindStoredRows(t.Context(), rows, tier.RowQuery{AcceptsPartialGroups: true})
+			actual = len(storedRows)
 			return err
 		})
 		if actual != expected {
@@ -248,7 +250,7 @@ func TestEqualRowOfAnotherBatchDoesNotCountAsStored(t *testing.T) {
 		3: buildRows("retrying", "a", "b"), 0: buildRows("retrying", "c", "d"),
 	} {
 		waittest.WaitForSuccess(t, waitTimeout, func() error {
-			actual, err := c.nodes[0].store.CountStoredRows(t.Context(), rows, 0)
+			actual, err := countStoredRows(t, c.nodes[0].store, rows, 0)
 			if err == nil && actual != expected {
 				t.Errorf("stored_count=%d, expected %d", actual, expected)
 			}

@@ -138,10 +138,12 @@ func (m *Mover) mergeAndStore(
 	if err != nil {
 		return nil, err
 	}
-	var inputLevel uint8
+	var outputLevel uint8
 	limits := outputLimits{uploadDeadline: time.Now().Add(m.options.ColdWriteDuration), defersUploads: task.DefersUploads}
 	for _, entry := range task.Inputs {
-		inputLevel = max(inputLevel, entry.Level)
+		if outputLevel = max(outputLevel, min(entry.Level, catalog.FinalLevel-2)+1); entry.IsImportedFlush() {
+			outputLevel = catalog.FinalLevel // A resend is compared with the parts of that level.
+		}
 		if entry.Kind == catalog.Rewritten {
 			limits.minTier = max(limits.minTier, entry.GetTier())
 		}
@@ -159,7 +161,7 @@ func (m *Mover) mergeAndStore(
 			writes.Go(func() error {
 				defer unstoredBytes.Release("", weight)
 				output, err := m.storeOutput(writeContext, file, task.Policy.getTier(file.Times), limits)
-				output.Level = min(inputLevel, catalog.FinalLevel-2) + 1
+				output.Level = outputLevel
 				mutex.Lock()
 				defer mutex.Unlock()
 				outputs = append(outputs, output)

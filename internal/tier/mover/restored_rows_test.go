@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -43,7 +45,8 @@ func restorePoints(t *testing.T, hosts ...string) (*testCluster, time.Time) {
 func (c *testCluster) countRestoredRows(host string, pointTime time.Time) (int, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
-	rows, err := (&tier.RestoredRows{Store: c.nodes[0].store}).Find(ctx, decodePoints(c.t, host, pointTime, 10))
+	rows, err := c.nodes[0].store.FindStoredRows(ctx, decodePoints(c.t, host, pointTime, 10),
+		tier.RowQuery{IsRestored: true})
 	return len(rows), err
 }
 
@@ -60,8 +63,8 @@ func TestDamagedRestoredObjectStopsNoBatch(t *testing.T) {
 			requireSuccess(t, err)
 			requireSuccess(t, damageObject(path, info.Size()))
 			for _, node := range c.nodes { // Each node has its own cache.
-				rows, err := (&tier.RestoredRows{Store: node.store}).Find(t.Context(),
-					decodePoints(t, "second", pointTime, 10))
+				rows, err := node.store.FindStoredRows(t.Context(), decodePoints(t, "second", pointTime, 10),
+					tier.RowQuery{IsRestored: true})
 				if err != nil || len(rows) != 1 {
 					t.Errorf("the intact object has row_count=%d error=%v, expected 1", len(rows), err)
 				}
@@ -150,9 +153,32 @@ func TestBatchWithARecordFromAfterTheRestoreCanBeAResend(t *testing.T) {
 	c.mustCommit(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 2}})
 	restoreTime := c.getTime()
 	c.advanceTime(time.Hour)
-	restoredRows := &tier.RestoredRows{Store: c.nodes[0].store}
 	times := model.TimeRange{Start: pointTime.UnixNano(), End: restoreTime.Add(10 * time.Minute).UnixNano()}
-	if !restoredRows.CanInclude(times) {
+	if !c.nodes[0].store.CanHaveRestoredRows("a", model.Metrics, times) {
 		t.Errorf("a batch with times=%v is not searched for, although its first row is restored", times)
+	}
+}
+
+func TestRowsOfAnImportedFlushAreRestoredBeforeAndAfterItsMerge(t *testing.T) {
+	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.simulator.SetFaults(objsim.Faults{})
+	pointTime := time.Unix(0, c.buildBlock("a", 0, 1).GetTimes()[0])
+	file, err := part.Encode([]*block.Block{decodePoints(t, "restored", pointTime, 10)}, part.Options{})
+	requireSuccess(t, err)
+	imported, err := c.nodes[0].store.PutPart(t.Context(), file, model.Cold)
+	requireSuccess(t, err)
+	imported.ID, imported.Kind, imported.Times = 1, catalog.Flushed, file.Times
+	c.mustCommit(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 2, Parts: []catalog.Part{imported}}})
+	for range 2 {
+		if count, err := c.countRestoredRows("restored", pointTime); err != nil || count != 1 {
+			t.Errorf("row_count=%d error=%v in parts=%v, expected 1", count, err, listPartIDs(c.listLiveParts()))
+		}
+		c.advanceTime(0)
+		c.compact()
+	}
+	c.flush(0, decodePoints(t, "own", pointTime, 10))
+	c.compact()
+	if count, err := c.countRestoredRows("own", pointTime); err != nil || count != 0 {
+		t.Errorf("a row of this cluster has row_count=%d error=%v, expected 0", count, err)
 	}
 }

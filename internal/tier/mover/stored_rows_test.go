@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
 // decodePoints returns one point of the same series and time for each of values.
@@ -24,6 +25,12 @@ func decodePoints(t *testing.T, source string, pointTime time.Time, values ...in
 		builder.AppendBlock(batch.Records.ToBlock())
 	}
 	return builder.Snapshot()
+}
+
+func countStoredRows(t *testing.T, store *tier.Store, rows *block.Block, lastEpoch model.EpochNumber) (int, error) {
+	query := tier.RowQuery{LastEpoch: lastEpoch, AcceptsPartialGroups: rows.Signal != model.Logs}
+	storedRows, err := store.FindStoredRows(t.Context(), rows, query)
+	return len(storedRows), err
 }
 
 func TestStoredRowStandsForOneEqualRow(t *testing.T) {
@@ -41,7 +48,7 @@ func TestStoredRowStandsForOneEqualRow(t *testing.T) {
 		{"@shared-1", []int{10}, 1}, {"@shared-5", []int{10}, 1}, {"host", []int{10}, 0},
 		{"@shared-1", []int{20}, 0}, {"@shared-1", []int{10, 10}, 1},
 	} {
-		count, err := store.CountStoredRows(t.Context(), decodePoints(t, testCase.source, pointTime, testCase.values...), 0)
+		count, err := countStoredRows(t, store, decodePoints(t, testCase.source, pointTime, testCase.values...), 0)
 		if err != nil || count != testCase.expectedCount {
 			t.Errorf("%+v: stored_count=%d error=%v", testCase, count, err)
 		}
@@ -52,7 +59,7 @@ func TestStoredRowStandsForOneEqualRow(t *testing.T) {
 	c.flush(0, laterRows)
 	parts := c.listLiveParts()
 	for position, expectedCount := range []int{0, 1} {
-		count, err := store.CountStoredRows(t.Context(), laterRows, parts[position].BeginEpoch)
+		count, err := countStoredRows(t, store, laterRows, parts[position].BeginEpoch)
 		if err != nil || count != expectedCount {
 			t.Errorf("the epoch of part=%d has stored_count=%d error=%v, expected %d", position, count, err, expectedCount)
 		}
@@ -68,7 +75,7 @@ func TestRowsKeepTheirCommitEpochAfterAnotherTenantExpires(t *testing.T) {
 	batchIndex := catalog.Part{Kind: catalog.BatchIndex, BeginEpoch: entry.BeginEpoch, Times: entry.Times}
 	verifyStoredRows := func() {
 		t.Helper()
-		count, err := c.nodes[0].store.CountStoredRows(t.Context(), rows, batchIndex.BeginEpoch)
+		count, err := countStoredRows(t, c.nodes[0].store, rows, batchIndex.BeginEpoch)
 		if err != nil || count != rows.RowCount {
 			t.Errorf("stored_count=%d error=%v, expected %d", count, err, rows.RowCount)
 		}
@@ -106,7 +113,7 @@ func countResentRowsAsOld(t *testing.T, retainedOffsets ...time.Duration) int {
 	c.advanceTime(0)
 	c.flush(0, resentRows)
 	c.compact()
-	count, err := c.nodes[0].store.CountStoredRows(t.Context(), resentRows, indexEpoch)
+	count, err := countStoredRows(t, c.nodes[0].store, resentRows, indexEpoch)
 	requireSuccess(t, err)
 	return count
 }

@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// A batch index file and the rows of its batches have separate copies and lifetimes. This file tells a shard where
+// either can exist without the other.
+
+// LostIndex stands for batch index files that a recovery has given up. It exists from model.Version060.
+type LostIndex struct {
+	Times model.TimeRange   // Of their entries. It starts at zero for untimed files.
+	Epoch model.EpochNumber // No row of their batches was committed later.
+}
+
+// addLostIndex must precede the deletion of a part without copies.
+func (c *contents) addLostIndex(part *Part) {
+	if part.Kind == BatchIndex && c.ClusterVersion >= model.Version060 {
+		c.mergeLostIndex(LostIndex{part.Times, part.BeginEpoch})
+	}
+}
+
+// importLostIndexes dates those of a backup like its parts.
+func (c *contents) importLostIndexes(indexes []LostIndex) {
+	for _, index := range indexes {
+		c.mergeLostIndex(LostIndex{index.Times, c.getNextEpochNumber()})
+	}
+}
+
+func (c *contents) mergeLostIndex(added LostIndex) {
+	var kept []LostIndex
+	for _, index := range c.LostIndexes {
+		if index.overlaps(added.Times) {
+			added = LostIndex{added.Times.Union(index.Times), max(added.Epoch, index.Epoch)}
+		} else {
+			kept = append(kept, index)
+		}
+	}
+	c.LostIndexes = slices.Concat(kept, []LostIndex{added})
+}
+
+func (l LostIndex) overlaps(times model.TimeRange) bool {
+	return l.Times.Overlaps(times) && (l.Times.Start == 0) == (times.Start == 0)
+}
+
+// FindLostIndexEpoch returns the highest LostIndex.Epoch for the index times in times, or zero.
+func (s *State) FindLostIndexEpoch(times model.TimeRange) (epoch model.EpochNumber) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, index := range s.LostIndexes {
+		if index.overlaps(times) {
+			epoch = max(epoch, index.Epoch)
+		}
+	}
+	return epoch
+}
+
+// RowPresence is what the catalog knows about the flushed rows of a time range.
+type RowPresence uint8
+
+// The values ascend with the risk.
+const (
+	RowsHaveFiles RowPresence = iota
+	// RowsCanBeDamaged means that some have only an object, whose damage or loss only a read shows.
+	RowsCanBeDamaged
+	// RowsCanBeRemoved means that retention, a recovery or an abandoned node has removed rows of that range.
+	RowsCanBeRemoved
+)
+
+// GetRowPresence returns the RowPresence of a signal of tenant within times.
+func (s *State) GetRowPresence(tenant string, signal model.Signal, times model.TimeRange) (presence RowPresence) {
+	if times.IsEmpty() {
+		return RowsHaveFiles
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if times.Start < s.getExpiredTimes(tenant)[signal] || s.hasLoss(tenant, times) {
+		return RowsCanBeRemoved
+	}
+	selector := Selector{Tenant: tenant, Signals: []model.Signal{signal}, Times: times}
+	for part := range s.parts.selectByTime(times) {
+		switch {
+		case !part.IsLive() || !selector.Matches(part):
+		case len(part.Locations) == 0:
+			return RowsCanBeRemoved
+		case part.GetTier() == model.Cold:
+			presence = RowsCanBeDamaged
+		}
+	}
+	return presence
+}
+
+func (s *scalars) hasLoss(tenant string, times model.TimeRange) bool {
+	return slices.ContainsFunc(s.Losses, func(loss Loss) bool {
+		return (loss.Tenant == "" || loss.Tenant == tenant) && loss.Times.Overlaps(times)
+	})
+}
+
+// CanLackBatch reports whether the key of a batch with rows in times can be gone together with those rows, although its
+// stream has passed its sequence number: both have expired, or a recovery has discarded their flush.
+func (s *State) CanLackBatch(tenant string, signal model.Signal, times model.TimeRange) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	isDiscarded := func(record recovery) bool { return slices.ContainsFunc(record.DiscardedTimes, times.Overlaps) }
+	return !times.IsEmpty() && times.Start < s.getExpiredTimes(tenant)[signal] ||
+		slices.ContainsFunc(s.Recoveries, isDiscarded) && s.hasLoss(tenant, times)
+}
+
+// IsImportedFlush reports whether p is a flushed part of a restored backup.
+func (p *Part) IsImportedFlush() bool { return p.Kind == Flushed && !p.IsOwnFlush() }

@@ -1,0 +1,258 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
+	"github.com/epochstore/epochstore/internal/tier/disk"
+	"github.com/epochstore/epochstore/internal/tier/member"
+)
+
+// The events of TestResendsStoreEachRecordOnce that change parts and catalogs.
+
+// searchingStore is a fakeNode whose parts a real tier.Store searches.
+type searchingStore struct {
+	*fakeNode
+	store *tier.Store
+}
+
+// storeCatalog has only the methods that a search calls.
+type storeCatalog struct {
+	member.Catalog
+	node *fakeNode
+}
+
+func (c storeCatalog) State() *catalog.State          { return c.node.state }
+func (c storeCatalog) Sync(ctx context.Context) error { return c.node.Sync(ctx) }
+
+func (s searchingStore) PutPart(ctx context.Context, file part.File, _ model.Tier) (catalog.Part, error) {
+	entry, err := s.fakeNode.PutPart(ctx, part.File{Data: slices.Clone(file.Data), Segments: file.Segments}, model.Hot)
+	if entry.TailBytes, entry.Checksum = file.TailBytes, file.Checksum; err == nil {
+		err = s.store.Disk.WriteChunk(disk.IdentifyCopy(&entry, entry.Locations[0]), 0, file.Data)
+	}
+	return entry, err
+}
+
+func (s searchingStore) FindStoredRows(ctx context.Context, rows *block.Block, query tier.RowQuery) ([]uint32, error) {
+	return s.store.FindStoredRows(ctx, rows, query)
+}
+
+func (s searchingStore) CanHaveRestoredRows(tenant string, signal model.Signal, times model.TimeRange) bool {
+	return s.store.CanHaveRestoredRows(tenant, signal, times)
+}
+
+type byteSource []byte
+
+func (s byteSource) ReadRange(_ context.Context, offset, length int64) ([]byte, error) {
+	return s[offset : offset+length], nil
+}
+
+// modelBackup is a restore point.
+type modelBackup struct {
+	command catalog.ImportCommand
+	table   []byte
+	files   map[model.CopyID][]byte
+}
+
+// startCluster replaces the cluster by an empty one.
+func (m *resendModel) startCluster() {
+	m.clusterCount++
+	m.fakeCluster = newTestCluster(m.t)
+	m.raiseVersion()
+	store, err := tier.OpenStore(tier.Options{
+		Directory: m.t.TempDir(), Catalog: storeCatalog{node: m.leader}, Transport: m.transport, Objects: m.objects,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	m.requireSuccess(err)
+	m.store = searchingStore{m.leader, store}
+	m.restartLeader()
+}
+
+func (m *resendModel) restartLeader() {
+	m.leader.restart()
+	m.leader.replica.manager.options.Store = m.store
+	m.elect(m.leader, 0)
+}
+
+func (m *resendModel) seal() {
+	m.requireSuccess(m.leader.commitCommand(catalog.Command{Seal: &catalog.SealCommand{
+		WallTime: testStartTime, Shards: []catalog.ShardReport{{AppliedIndex: uint64(len(m.log))}},
+	}}))
+}
+
+// flush leaves the records in memory.
+func (m *resendModel) flush() {
+	m.requireSuccess(m.leader.replica.flush(m.t.Context()))
+	m.seal()
+}
+
+// selectParts returns each live part that has a copy and is selected, with a probability of one in divisor.
+func (m *resendModel) selectParts(divisor int, isSelected func(*catalog.Part) bool) []*catalog.Part {
+	return slices.DeleteFunc(m.leader.state.ListParts(isSelected), func(entry *catalog.Part) bool {
+		return !entry.IsLive() || len(entry.Locations) == 0 || m.random.IntN(divisor) != 0
+	})
+}
+
+func (m *resendModel) hasIntactRows(entry *catalog.Part) bool {
+	return len(entry.Segments) > 0 && len(entry.Locations) > 0 && m.files[entry.Locations[0].Copy] != nil
+}
+
+func (m *resendModel) readBlocks(entry *catalog.Part) (blocks []*block.Block) {
+	reader, err := part.Open(m.t.Context(), byteSource(m.files[entry.Locations[0].Copy]), entry.SizeBytes, entry.TailBytes)
+	m.requireSuccess(err)
+	for index := range reader.ListBlocks() {
+		rows, err := reader.ReadBlock(m.t.Context(), index, nil)
+		m.requireSuccess(err)
+		blocks = append(blocks, rows.Project(func(name string) bool { return name != block.ColumnLogIndex }))
+	}
+	return blocks
+}
+
+// rewrite replaces inputs by one part for each time window, so that a later event can remove some rows of a batch.
+func (m *resendModel) rewrite(inputs []*catalog.Part, change func(*block.Block) *block.Block) {
+	m.seal()
+	command, level := catalog.RewriteCommand{Horizon: m.leader.state.PlanMerge(inputs).Horizon}, uint8(1)
+	blocksByWindow := map[int64][]*block.Block{}
+	for _, input := range inputs {
+		if command.Inputs = append(command.Inputs, input.ID); input.IsImportedFlush() || input.Level == catalog.FinalLevel {
+			level = catalog.FinalLevel
+		}
+		for _, rows := range m.readBlocks(input) {
+			rows = change(rows)
+			for row, rowTime := range rows.GetTimes() {
+				window := model.FloorTime(rowTime, int64(tier.MinWindowDuration))
+				blocksByWindow[window] = append(blocksByWindow[window], rows.Take([]uint32{uint32(row)}))
+			}
+		}
+	}
+	for _, window := range slices.Sorted(maps.Keys(blocksByWindow)) {
+		file, err := part.Encode([]*block.Block{block.Concatenate(blocksByWindow[window]...)}, part.Options{})
+		m.requireSuccess(err)
+		output, err := m.store.PutPart(m.t.Context(), file, model.Hot)
+		m.requireSuccess(err)
+		output.Level = level
+		command.Outputs = append(command.Outputs, output)
+	}
+	if len(inputs) > 0 {
+		m.requireSuccess(m.leader.commitCommand(catalog.Command{Rewrite: &command}))
+		m.seal()
+	}
+}
+
+func (m *resendModel) merge() {
+	m.rewrite(m.selectParts(1, func(entry *catalog.Part) bool {
+		return entry.Kind == catalog.Flushed && m.hasIntactRows(entry)
+	}), func(rows *block.Block) *block.Block { return rows })
+}
+
+func (m *resendModel) erase() {
+	m.flush()
+	masker := m.selectMasker()
+	m.rewrite(m.selectParts(1, m.hasIntactRows), func(rows *block.Block) *block.Block {
+		masked, _ := masker.MaskBlock(rows)
+		return masked
+	})
+}
+
+// expire deletes parts as retention does before it is raised.
+func (m *resendModel) expire() {
+	for _, entry := range m.selectParts(2, m.hasIntactRows) {
+		m.requireSuccess(m.leader.CommitRewrite(m.t.Context(), []model.PartID{entry.ID}, nil))
+	}
+}
+
+// recoverCluster gives up parts and batch index files independently.
+func (m *resendModel) recoverCluster() {
+	m.seal()
+	command := catalog.RecoverCommand{WallTime: testStartTime}
+	for _, entry := range m.selectParts(2, func(*catalog.Part) bool { return true }) {
+		for _, location := range entry.Locations {
+			command.DeletedObjects = append(command.DeletedObjects, location.Copy)
+		}
+	}
+	m.requireSuccess(m.leader.commitCommand(catalog.Command{Recover: &command}))
+}
+
+// abandonData leaves parts and batch index files as `declare-lost --abandon-data` does.
+func (m *resendModel) abandonData() {
+	for _, entry := range m.selectParts(3, func(*catalog.Part) bool { return true }) {
+		entry.Locations = nil
+	}
+	m.restartLeader()
+}
+
+// damageObject leaves a part with only a corrupt object.
+func (m *resendModel) damageObject() {
+	for _, entry := range m.selectParts(4, m.hasIntactRows) {
+		entry.Locations = m.applyCommand(catalog.Command{
+			Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: model.Cold}}},
+		}).Locations
+		key := bucket.GetObjectKey(entry.Locations[0].Copy)
+		m.requireSuccess(m.objects.Put(m.t.Context(), key, make([]byte, entry.SizeBytes)))
+	}
+	m.store.store.ClearCaches()
+}
+
+func (m *resendModel) writeBackup() {
+	m.flush()
+	point := &fakeCluster{catalog: catalog.NewState(), commands: slices.Clone(m.commands), log: m.log}
+	m.requireSuccess(point.catalog.Restore(m.leader.state.CreateCheckpoint().Encode()))
+	point.beginRestorePoint()
+	m.backup = &modelBackup{
+		command: catalog.ImportCommand{SourceCluster: m.clusterCount + 1, Metadata: new(point.catalog.ListBackup().Metadata)},
+		table:   m.leader.replica.table.EncodeForBackup(), files: map[model.CopyID][]byte{},
+	}
+	// Some batches of the backup are newer than its time, and some older.
+	m.backup.command.Metadata.Sharding.EndTime = testStartTime + m.random.Int64N(int64(len(m.batches)+1)*int64(time.Second))
+	for _, entry := range m.leader.state.ListParts((*catalog.Part).IsLive) {
+		imported := *entry
+		if imported.Kind != catalog.Flushed {
+			imported.Level = catalog.FinalLevel
+		}
+		if len(entry.Locations) > 0 {
+			id := entry.Locations[0].Copy
+			imported.Locations, m.backup.files[id] = []catalog.Location{{Copy: id, Tier: model.Cold}}, m.files[id]
+		}
+		m.backup.command.Parts = append(m.backup.command.Parts, imported)
+	}
+}
+
+// restore returns to the last backup. The senders then resend all batches, with their identities or with new ones.
+func (m *resendModel) restore() {
+	if m.backup == nil {
+		return
+	}
+	m.startCluster()
+	maps.Copy(m.files, m.backup.files)
+	for _, entry := range m.backup.command.Parts {
+		if m.hasIntactRows(&entry) {
+			id := entry.Locations[0].Copy
+			m.requireSuccess(m.objects.Put(m.t.Context(), bucket.GetObjectKey(id), m.files[id]))
+		}
+	}
+	m.requireSuccess(m.leader.commitCommand(catalog.Command{Import: &m.backup.command}))
+	m.restoreStreams(m.t, m.backup.table)
+	m.seal()
+	m.backup = nil
+	if m.random.IntN(2) == 0 && !m.hasChangedLimits {
+		for _, batch := range m.batches {
+			if batch.Sequence != 0 {
+				batch.Stream.Session = fmt.Sprint(m.clusterCount)
+			} else if batch.BatchID != "" {
+				batch.BatchID += "-again"
+			}
+		}
+		m.session = fmt.Sprint(m.clusterCount)
+	}
+	m.resendAll()
+}

@@ -1,0 +1,211 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/redact"
+)
+
+// modelBatch has log records with distinct values of the attribute "record".
+type modelBatch struct {
+	Metadata
+	payload []byte
+	records []int64
+	// wasRejected is set once a response has reported a rejection. A retry can repeat that.
+	wasRejected bool
+}
+
+// resendModel checks each response against the records that the parts and the log have before and after it.
+type resendModel struct {
+	*fakeCluster
+	t       *testing.T
+	random  *rand.Rand
+	objects *objstore.Client
+	store   searchingStore
+	events  []string
+
+	clusterCount uint64
+	backup       *modelBackup
+	batches      []*modelBatch
+	session      string
+	sequence     uint64
+
+	masker           *redact.Masker
+	limits           otlp.Limits
+	hasChangedLimits bool
+}
+
+func (m *resendModel) requireSuccess(err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatalf("%v after %s", err, strings.Join(m.events, ", "))
+	}
+}
+
+func (m *resendModel) selectMasker() *redact.Masker {
+	rules := [][]redact.Rule{{{Luhn: true}}, {{Attribute: "user"}}, {{Pattern: `ann\d+`}, {Attribute: "amount"}}}
+	masker, err := redact.Compile(rules[m.random.IntN(len(rules))], make([]byte, len(redact.NewKey())))
+	m.requireSuccess(err)
+	return masker
+}
+
+// addBatch sends a batch whose records span up to three time windows, and overlap those of earlier batches.
+func (m *resendModel) addBatch() {
+	number := len(m.batches)
+	batch, logs := &modelBatch{Metadata: Metadata{Stream: testStream, DeliveryID: m.random.Uint64()}}, plog.NewLogs()
+	switch batch.Stream.Source = []string{"numbered", "with-id", "plain"}[m.random.IntN(3)]; batch.Stream.Source {
+	case "numbered":
+		m.sequence++
+		batch.Stream.Session, batch.Sequence = m.session, m.sequence
+	case "with-id":
+		batch.BatchID = fmt.Sprint(number)
+	}
+	resource := logs.ResourceLogs().AppendEmpty()
+	resource.Resource().Attributes().PutStr("service.name", "checkout")
+	resource.Resource().Attributes().PutStr("user", "ann1")
+	records := resource.ScopeLogs().AppendEmpty().LogRecords()
+	for index := range 1 + m.random.IntN(5) {
+		record, id := records.AppendEmpty(), int64(10*number+index)
+		record.SetTimestamp(pcommon.Timestamp(testStartTime + int64(number+m.random.IntN(12))*int64(time.Second) + 1))
+		record.Body().SetStr(fmt.Sprintf(`{"user":"ann%d","card":4111111111111111,"step":%d}`, index, id))
+		record.Attributes().PutInt("record", id)
+		if m.random.IntN(3) == 0 {
+			record.Attributes().PutInt("amount", id)
+			record.Attributes().PutStr("ann2", "a key that a rule masks")
+		}
+		batch.records = append(batch.records, id)
+	}
+	var err error
+	batch.payload, err = new(plog.ProtoMarshaler).MarshalLogs(logs)
+	m.requireSuccess(err)
+	m.batches = append(m.batches, batch)
+	m.sendAndVerify(batch)
+}
+
+// countRecords returns how often a read would return each record.
+func (m *resendModel) countRecords() map[int64]int {
+	var blocks []*block.Block
+	for _, entry := range m.leader.state.ListParts(m.hasIntactRows) {
+		if entry.IsLive() {
+			blocks = append(blocks, m.readBlocks(entry)...)
+		}
+	}
+	unflushed := model.LogRange{After: getFlushedIndex(m.leader, 0), Through: uint64(len(m.log))}
+	ranges, err := m.leader.replica.manager.ReadLog(m.t.Context(), unflushed, testTenant, model.Logs)
+	m.requireSuccess(err)
+	for _, rows := range ranges {
+		blocks = append(blocks, rows.Block.Slice(rows.FirstRow, rows.EndRow))
+	}
+	counts := map[int64]int{}
+	for _, rows := range blocks {
+		for row := range rows.RowCount {
+			value, _ := rows.FindValue(block.AttributePrefix+"record", row)
+			counts[value.Int]++
+		}
+	}
+	return counts
+}
+
+func (m *resendModel) sendAndVerify(source *modelBatch) {
+	before := m.countRecords()
+	payload := Payload{Body: source.payload, SentDigest: ComputeDigest(source.payload), Options: otlp.Options{
+		ReceiveTime: testStartTime + int64(time.Hour), MaxTime: math.MaxInt64, Limits: m.limits,
+	}}
+	payload.Body, _ = m.masker.MaskPayload(otlp.FormatOTLP, model.Logs, source.payload)
+	batch, err := DecodeBatch(&source.Metadata, payload, payload.Body)
+	m.requireSuccess(err)
+	receipt, err := m.leader.replica.manager.Append(m.t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
+	m.requireSuccess(err)
+	after, addedCount, missingCount, maxCount := m.countRecords(), 0, int64(0), 0
+	for _, id := range source.records {
+		if addedCount, maxCount = addedCount+after[id]-before[id], max(maxCount, after[id]); after[id] == 0 {
+			missingCount++
+		}
+	}
+	rejectedCount, violation := batch.Counts.RejectedCount, ""
+	switch {
+	case maxCount > 1:
+		violation = "a record is stored twice"
+	case missingCount > rejectedCount:
+		violation = "an acknowledged record is missing"
+	case receipt.IsDuplicate && addedCount > 0, !receipt.IsDuplicate && addedCount == 0 && rejectedCount == 0:
+		violation = "the status is wrong"
+	case rejectedCount > 0 && m.limits == otlp.Limits{} && !source.wasRejected:
+		violation = "a valid record is rejected"
+	}
+	if source.wasRejected = source.wasRejected || rejectedCount > 0; violation != "" {
+		m.t.Fatalf("%s: metadata=%+v records=%v receipt=%+v rejected_count=%d before=%v after=%v\nevents: %s", violation,
+			source.Metadata, source.records, receipt, rejectedCount, before, after, strings.Join(m.events, ", "))
+	}
+}
+
+func (m *resendModel) resendAll() {
+	for _, batch := range m.batches {
+		m.sendAndVerify(batch)
+	}
+}
+
+func (m *resendModel) resendOne() { m.sendAndVerify(m.batches[m.random.IntN(len(m.batches))]) }
+
+func (m *resendModel) changeRules() {
+	m.masker = []*redact.Masker{nil, m.selectMasker()}[m.random.IntN(2)]
+}
+
+func (m *resendModel) changeLimits() {
+	m.limits.MaxAttributeCount, m.hasChangedLimits = 2-m.limits.MaxAttributeCount, true
+}
+
+func TestResendsStoreEachRecordOnce(t *testing.T) {
+	const seedCount, eventCount = 150, 50
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			m := &resendModel{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+			simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
+			m.requireSuccess(err)
+			server := httptest.NewServer(simulator)
+			t.Cleanup(server.Close)
+			m.objects, err = objstore.New(objstore.Options{URL: server.URL + "/telemetry", RetryTimeout: time.Second})
+			m.requireSuccess(err)
+			m.startCluster()
+			type event struct {
+				name   string
+				weight int
+				run    func()
+			}
+			var events []event
+			for _, kind := range []event{
+				{"send", 8, m.addBatch}, {"resend", 5, m.resendOne}, {"resend all", 2, m.resendAll}, {"flush", 3, m.flush},
+				{"release", 3, func() { m.flushAndRelease(t) }}, {"restart", 1, m.restartLeader}, {"merge", 3, m.merge},
+				{"expire", 1, m.expire}, {"recover", 2, m.recoverCluster}, {"abandon", 1, m.abandonData},
+				{"damage", 1, m.damageObject}, {"rules", 2, m.changeRules}, {"erase", 1, m.erase},
+				{"backup", 2, m.writeBackup}, {"restore", 2, m.restore}, {"limits", int(seed % 2), m.changeLimits},
+			} {
+				for range kind.weight {
+					events = append(events, kind)
+				}
+			}
+			m.addBatch()
+			for range eventCount {
+				next := events[m.random.IntN(len(events))]
+				m.events = append(m.events, next.name)
+				next.run()
+			}
+			m.resendAll()
+		})
+	}
+}
