@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// canHaveWriter is false if a read lease shows that no process has path open for writing. Only the file's owner may take
-// one, and not on every file system.
+// canHaveWriter is false if a read lease shows that no process has path open for writing. Only the file's owner may
+// take one, and not on every file system.
 func canHaveWriter(path string) bool {
 	file, err := os.Open(path)
 	if err != nil {

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -44,8 +45,8 @@ func (s *Service) hasAnyObject(ctx context.Context, ids map[model.CopyID]bool) (
 	return false, nil
 }
 
-// readListedBackup is readFile for a backup that a listing has shown. If that is missing, either answer can be the stale
-// one, so it fails instead of taking the backup for one that needs no object.
+// readListedBackup is readFile for a backup that a listing has shown. If that is missing, either answer can be the
+// stale one, so it fails instead of taking the backup for one that needs no object.
 func (s *Service) readListedBackup(ctx context.Context, prefix string, backupFile file) (fileContents, error) {
 	key := prefix + backupFile.getKey()
 	contents, err := s.readFile(ctx, key, backupFile.sizeBytes, backupFile.checksum)
@@ -144,9 +145,9 @@ func (s *Service) deleteFilesAfter(ctx context.Context, abandoned file, ownFiles
 
 // retainAbandonedBackup copies the newest of abandonedFiles, which can be the only list of some objects, and returns
 // retainedFiles with that copy. It fails while that backup is the better one to restore: it has other unexpired objects
-// than ownParts, and lacks none that still exist.
+// than own, and lacks none that still exist.
 func (s *Service) retainAbandonedBackup(
-	ctx context.Context, abandonedFiles, retainedFiles []file, ownParts []*catalog.Part,
+	ctx context.Context, abandonedFiles, retainedFiles []file, own *draft,
 ) ([]file, error) {
 	if len(abandonedFiles) == 0 {
 		return retainedFiles, nil
@@ -158,7 +159,7 @@ func (s *Service) retainAbandonedBackup(
 		return retainedFiles, err
 	}
 	isOnlyOwn, expiry := map[model.CopyID]bool{}, s.getExpiry()
-	for _, entry := range ownParts {
+	for _, entry := range own.parts {
 		isOnlyOwn[bucket.GetObjectID(entry)] = true
 	}
 	isUnlisted := func(entry catalog.Part) bool {
@@ -168,6 +169,9 @@ func (s *Service) retainAbandonedBackup(
 		return retainedFiles, nil
 	}
 	if !slices.Contains(retainedFiles, abandoned.getNewest()) {
+		if err := s.recordRollback(ctx, abandoned, own.point); err != nil {
+			return nil, err
+		}
 		if err := s.copyAbandonedBackup(ctx, abandoned); err != nil {
 			return nil, err
 		}
@@ -186,6 +190,32 @@ func (s *Service) retainAbandonedBackup(
 	return nil, model.Errorf(model.CodeConflict, "the data directories are older than the backup with key=%s, which "+
 		"has more cold data; to recover that, stop this cluster and run `epochstore admin restore` in a new one; "+
 		"after this cluster's first new object, only its copy with key=%s remains", key, abandonedKeyPrefix+key)
+}
+
+// recordRollback states the time since ownPoint as a loss, unless a recovery, which states its own, has abandoned the
+// backup. ownPoint can be nil.
+func (s *Service) recordRollback(ctx context.Context, abandoned *source, ownPoint *catalog.RestorePoint) error {
+	state := s.catalog.State()
+	if state.GetClusterVersion() < model.Version060 {
+		return nil
+	}
+	rollback := catalog.Rollback{Key: abandonedKeyPrefix + abandoned.getNewest().getKey(), LostSince: math.MaxInt64}
+	for index := range abandoned.parts {
+		entry := &abandoned.parts[index]
+		if id := bucket.GetObjectID(entry); state.IsCopyOfLostCommand(id) {
+			return nil
+		} else if entry.HasObject() && !state.HasCopy(id) && !entry.Times.IsEmpty() {
+			rollback.LostSince = min(rollback.LostSince, entry.Times.Start)
+		}
+	}
+	if rollback.LostSince == math.MaxInt64 {
+		return nil
+	}
+	// A later point has begun after the rollback.
+	if ownPoint != nil && abandoned.point != nil && ownPoint.Time <= abandoned.point.Metadata.Sharding.EndTime {
+		rollback.LostSince = ownPoint.Time
+	}
+	return s.catalog.UpdateRestorePoint(ctx, catalog.RestorePointCommand{Rollback: &rollback})
 }
 
 // copyAbandonedBackup returns once listings have the copy, because they tell every node which objects to retain.

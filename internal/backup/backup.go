@@ -55,6 +55,7 @@ type Service struct {
 	objects      *objstore.Client
 	checkBucket  func(context.Context) error
 	epochTimeout time.Duration
+	lookupLimit  int // Of the objects that a restore looks up.
 
 	streams      atomic.Pointer[pointStreams] // Of the restore point that this node has last prepared.
 	writtenPoint atomic.Pointer[writtenPoint]
@@ -64,6 +65,8 @@ type Service struct {
 	lastWritten file
 	// isOwnKey has the keys of the listed backups that this node has written, or found to be of this catalog's history.
 	isOwnKey map[string]bool
+	// voidFences has the lease time since which each fence marker has been that of a member of an undivided cluster.
+	voidFences map[string]time.Duration
 	// lastRetainedFiles is the last argument of loadRetainedObjects.
 	lastRetainedFiles []file
 	// retainedObjects has the objects that each copy of an abandoned backup lists. Write replaces the map.
@@ -99,7 +102,7 @@ func listSuccessors(markerKeys []string, clusterID uint64) (successorIDs []uint6
 func New(catalog Catalog, objects *objstore.Client, checkBucket func(context.Context) error) *Service {
 	return &Service{
 		catalog: catalog, objects: objects, checkBucket: checkBucket, epochTimeout: defaultEpochTimeout,
-		isOwnKey: map[string]bool{},
+		lookupLimit: defaultLookupLimit, isOwnKey: map[string]bool{},
 	}
 }
 
@@ -155,7 +158,10 @@ func (s *Service) writeFile(ctx context.Context, request pointRequest) error {
 		markerKeys, err = s.reconcileFence(ctx, markerKeys)
 	}
 	if err == nil {
-		err = s.recordProtectingKeys(ctx, ownPrefix, markerKeys)
+		markerKeys, err = s.addPredecessorMarkers(ctx, markerKeys)
+	}
+	if err == nil {
+		err = s.recordProtectingKeys(ctx, keyPrefix, markerKeys)
 	}
 	if err != nil {
 		return err
@@ -190,7 +196,7 @@ func (s *Service) writeFile(ctx context.Context, request pointRequest) error {
 	if ownFiles, abandonedFiles, err = s.separateForeignFile(ctx, ownFiles, abandonedFiles, current); err != nil {
 		return err
 	}
-	retainedFiles, err = s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, next.parts)
+	retainedFiles, err = s.retainAbandonedBackup(ctx, abandonedFiles, retainedFiles, &next)
 	if model.HasCode(err, model.CodeConflict) {
 		err = cmp.Or(s.deleteFilesAfter(ctx, abandonedFiles[len(abandonedFiles)-1], ownFiles), err)
 	}
@@ -259,6 +265,24 @@ func (s *Service) putFile(ctx context.Context, next *draft, nextFile file) error
 	}
 	s.lastWritten, s.isOwnKey[nextFile.getKey()] = nextFile, true
 	return nil
+}
+
+// addPredecessorMarkers adds the markers by which a running cluster has answered its restore into one that this cluster
+// has restored in turn. It knows only that one.
+func (s *Service) addPredecessorMarkers(ctx context.Context, markerKeys []string) ([]string, error) {
+	importedIDs := s.catalog.State().ListImportedClusters()
+	if len(importedIDs) == 0 {
+		return markerKeys, nil
+	}
+	_, allKeys, err := s.listFiles(ctx, keyPrefix)
+	for _, id := range importedIDs {
+		for _, key := range allKeys {
+			if strings.HasPrefix(key, keyPrefix+formatClusterID(id)+runningKeyInfix) {
+				markerKeys = append(markerKeys, key)
+			}
+		}
+	}
+	return markerKeys, err
 }
 
 // checkSuccessors fails if markerKeys record a restore of this cluster. It first writes a marker for each successor,

@@ -51,6 +51,7 @@ func newTestCluster(t *testing.T, objects *objstore.Client, id uint64) *testClus
 	c := &testCluster{state: catalog.NewState()}
 	c.Service = New(c, objects, func(context.Context) error { return nil })
 	c.SetShards(c)
+	c.lookupLimit = 0 // Most tests write no objects for their parts.
 	initialize := catalog.InitializeCommand{
 		Cluster: catalog.Cluster{ID: id, ShardCount: 1}, WallTime: int64(id) * int64(time.Hour),
 	}

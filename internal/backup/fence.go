@@ -16,9 +16,9 @@ import (
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
-// Nodes that a recovery gives up can run on behind a partition, with a catalog that merges parts and deletes their objects.
-// The bucket is all that they share with the survivors, so it has a marker for each. A node with a marker exits. Until
-// then it writes no backup, and so releases no further object for deletion.
+// Nodes that a recovery gives up can run on behind a partition, with a catalog that merges parts and deletes their
+// objects. The bucket is all that they share with the survivors, so it has a marker for each. A node with a marker
+// exits. Until then it writes no backup, and so releases no further object for deletion.
 
 const (
 	fencedKeyInfix = "/fenced-"
@@ -42,7 +42,8 @@ func (s *Service) CheckFence(ctx context.Context, clusterID uint64) error {
 	key := getFenceKey(clusterID, s.catalog.Self().ID)
 	exists, err := s.objects.HasObject(ctx, key, 0)
 	if exists {
-		return fmt.Errorf("the bucket has key=%s: %w", key, consensus.ErrFenced)
+		return fmt.Errorf("the bucket has key=%s, which you may delete only if that recovery has not finished and "+
+			"never will: %w", key, consensus.ErrFenced)
 	}
 	return err
 }
@@ -77,6 +78,9 @@ func checkFenceMarkers(clusterID uint64, markerKeys []string, nodes ...model.Nod
 func (s *Service) reconcileFence(ctx context.Context, markerKeys []string) (otherKeys []string, err error) {
 	state := s.catalog.State()
 	clusterID := state.GetCluster().ID
+	if markerKeys, err = s.deleteVoidFences(ctx, markerKeys); err != nil {
+		return nil, err
+	}
 	if err := checkFenceMarkers(clusterID, markerKeys, s.catalog.Self().ID); err != nil {
 		return nil, err
 	}
@@ -91,6 +95,35 @@ func (s *Service) reconcileFence(ctx context.Context, markerKeys []string) (othe
 		}
 	}
 	return slices.DeleteFunc(markerKeys, isFenceKey), s.objects.PutMarkers(ctx, missingKeys)
+}
+
+// deleteVoidFences deletes the markers of a recovery that was refused or interrupted, and returns the other markerKeys.
+// The survivors of a recovery are down in the catalog of the fenced nodes, so there has been none if a marker outlasts
+// fenceDelay while all members are up.
+func (s *Service) deleteVoidFences(ctx context.Context, markerKeys []string) ([]string, error) {
+	state, previous := s.catalog.State(), s.voidFences
+	nodes, leaseTime := state.ListNodes(), state.GetLeaseTime()
+	s.voidFences = map[string]time.Duration{}
+	if slices.ContainsFunc(nodes, func(node *catalog.Node) bool { return !node.Up }) {
+		return markerKeys, nil
+	}
+	for _, node := range nodes {
+		key := getFenceKey(state.GetCluster().ID, node.ID)
+		if !slices.Contains(markerKeys, key) {
+			continue
+		}
+		firstSeenAt, wasSeen := previous[key]
+		if !wasSeen {
+			firstSeenAt = leaseTime
+		}
+		if s.voidFences[key] = firstSeenAt; leaseTime-firstSeenAt > fenceDelay {
+			if err := s.objects.Delete(ctx, key); err != nil {
+				return nil, err
+			}
+			markerKeys = slices.DeleteFunc(markerKeys, func(markerKey string) bool { return markerKey == key })
+		}
+	}
+	return markerKeys, nil
 }
 
 // FindLaterBackup implements control.RecoveryBucket.
@@ -127,14 +160,10 @@ func (s *Service) listDeletedObjects(
 	parts := state.ListParts(func(entry *catalog.Part) bool {
 		return entry.HasObject() && !isListed[bucket.GetObjectID(entry)]
 	})
-	deletedIDs := make([]model.CopyID, len(parts))
-	err := admission.ForEach(ctx, len(parts), lookupConcurrency, func(ctx context.Context, index int) error {
-		id := bucket.GetObjectID(parts[index])
-		exists, err := s.hasAnyObject(ctx, map[model.CopyID]bool{id: true})
-		if err == nil && !exists {
-			deletedIDs[index] = id
-		}
-		return err
-	})
-	return slices.DeleteFunc(deletedIDs, func(id model.CopyID) bool { return id == 0 }), err
+	missing, err := s.listMissingObjects(ctx, parts)
+	var deletedIDs []model.CopyID
+	for _, entry := range missing {
+		deletedIDs = append(deletedIDs, bucket.GetObjectID(entry))
+	}
+	return deletedIDs, err
 }

@@ -98,3 +98,23 @@ func TestFenceNodesOutlastsThePollOfALostNode(t *testing.T) {
 		t.Errorf("FenceNodes returned after elapsed=%s, within poll_interval=%s", elapsed, FencePollInterval)
 	}
 }
+
+func TestFenceOfARefusedRecoveryIsDeletedOnceAllMembersAreUp(t *testing.T) {
+	for _, isSurvivorUp := range []bool{true, false} {
+		c := newPointCluster(t, startReliableObjectStore(t), 1)
+		c.nodeID = 1
+		requireSuccess(t, c.objects.EnsureMarker(t.Context(), getFenceKey(1, 1)))
+		for _, elapsed := range []time.Duration{0, fenceDelay, time.Second} {
+			if c.CheckFence(t.Context(), 1) == nil {
+				t.Fatal("the marker is deleted within fenceDelay")
+			}
+			requireSuccess(t, c.commit(catalog.Command{Seal: &catalog.SealCommand{
+				Elapsed: elapsed, Nodes: []catalog.NodeStatus{{ID: 1, Up: true}, {ID: 2, Up: isSurvivorUp}},
+			}}))
+			_ = c.Write(t.Context()) // It fails while the marker exists.
+		}
+		if err := c.CheckFence(t.Context(), 1); (err == nil) != isSurvivorUp {
+			t.Errorf("is_survivor_up=%t: CheckFence returned error=%v", isSurvivorUp, err)
+		}
+	}
+}

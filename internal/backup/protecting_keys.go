@@ -11,9 +11,10 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// The copy of an abandoned backup, and the marker of another cluster that uses the same objects, each protect objects until
-// the operator deletes their key. Stale listings look the same as that deletion, so the catalog remembers each key, and no
-// object is deleted until a key has been missing for long. See journal/bugs/stale-read-releases-abandoned-backup.md.
+// The copy of an abandoned backup, and the marker of another cluster that uses the same objects, each protect objects
+// until the operator deletes their key. Stale listings look the same as that deletion, so the catalog remembers each
+// key, and no object is deleted until a key has been missing for long. See
+// journal/bugs/stale-read-releases-abandoned-backup.md.
 
 // maxKeyAbsence is the time after which a missing key counts as deleted, unless tiers.retention_grace is shorter.
 const maxKeyAbsence = 24 * time.Hour
@@ -46,7 +47,8 @@ func (s *Service) recordProtectingKeys(ctx context.Context, prefix string, liste
 	return s.catalog.UpdateRestorePoint(ctx, catalog.RestorePointCommand{ProtectingKeys: &next})
 }
 
-// isDeletingCopies reports whether erasure waits for the deletion of objects, for which it has the operator delete the keys.
+// isDeletingCopies reports whether erasure waits for the deletion of objects, for which it has the operator delete the
+// keys.
 func isDeletingCopies(erasure catalog.Erasure) bool { return erasure.Phase == catalog.DeletingCopies }
 
 func (s *Service) recordRetainedFiles(ctx context.Context, retainedFiles []file) error {

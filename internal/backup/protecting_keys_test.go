@@ -14,7 +14,8 @@ import (
 	"github.com/epochstore/epochstore/internal/objstore"
 )
 
-// startObjectStoreWithHiddenPrefix answers each read of a key with the stored prefix with 404, and its listing with no key.
+// startObjectStoreWithHiddenPrefix answers each read of a key with the stored prefix with 404, and its listing with no
+// key.
 func startObjectStoreWithHiddenPrefix(t *testing.T) (*objstore.Client, *atomic.Value) {
 	var hiddenPrefix atomic.Value
 	hiddenPrefix.Store("")
@@ -111,5 +112,23 @@ func TestRestoreMarkerThatTheBucketHidesStillStopsDeletions(t *testing.T) {
 	_ = original.Write(ctx) // The bucket hides the new backup too.
 	if !original.IsObjectRetained(1) {
 		t.Error("an object that the restored cluster has adopted can be deleted")
+	}
+}
+
+func TestRollbackIsStatedUntilTheCopyIsDeleted(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	original, oldCopy := startDivergedClusters(t, objects)
+	requireSuccess(t, oldCopy.commit(catalog.Command{Seal: &catalog.SealCommand{WallTime: 1e9, Elapsed: time.Second}}))
+	requireSuccess(t, oldCopy.Write(t.Context()))
+	pointCluster{oldCopy, t}.advanceTime(0)
+	key := abandonedKeyPrefix + original.lastWritten.getKey()
+	losses := oldCopy.state.ListLosses(oldCopy.state.GetNewestEpoch(), "tenant")
+	if oldCopy.state.GetRollbackKey() != key || original.state.GetRollbackKey() != "" || len(losses) != 1 {
+		t.Errorf("rollback_key=%q, losses=%v, expected %q and one loss", oldCopy.state.GetRollbackKey(), losses, key)
+	}
+	requireSuccess(t, objects.Delete(t.Context(), key))
+	requireSuccess(t, oldCopy.Write(t.Context()))
+	if key := oldCopy.state.GetRollbackKey(); key != "" {
+		t.Errorf("rollback_key=%q after its deletion", key)
 	}
 }

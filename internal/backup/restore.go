@@ -285,6 +285,9 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 	if err := cmp.Or(cluster.checkRetention(state), s.checkOverlap(ctx, cluster)); err != nil {
 		return err
 	}
+	if err := s.checkSourceObjects(ctx, cluster); err != nil {
+		return err
+	}
 	if err := s.markSource(ctx, cluster); err != nil {
 		return err
 	}

@@ -119,7 +119,9 @@ func (s *Service) WriteNow(ctx context.Context) (model.Time, error) {
 	if err := s.writeCurrent(ctx, pointRequest{isUrgent: true, requiresPoint: true}); err != nil {
 		return 0, err
 	}
-	return s.GetPointTime(), nil
+	err := s.checkObjects(ctx, state.GetCluster().ID, state.ListBackup().Parts, s.lookupLimit/backupLookupDivisor,
+		"restore them from a version or a replica of the bucket")
+	return s.GetPointTime(), err
 }
 
 // writeCurrent is writePoint for a restore point that begins after the call. It sets request.minEpoch.

@@ -361,3 +361,26 @@ func TestRepeatedCompactionsDoNotReplaceAnOverduePoint(t *testing.T) {
 		}
 	}
 }
+
+func TestRestorePointBeginsWhileEverySealRegistersASpreadSender(t *testing.T) {
+	c := newPointCluster(t, startReliableObjectStore(t), 1)
+	requireSuccess(t, c.UpdateRestorePoint(t.Context(), catalog.RestorePointCommand{Begins: true}))
+	firstIndex := c.state.GetIndex()
+	for index, step := range []struct {
+		lacksReports, isFenced, hasPoint bool
+		reportedIndex                    uint64
+	}{
+		{lacksReports: true}, {isFenced: true}, {isFenced: true, reportedIndex: firstIndex + 1},
+		{lacksReports: true, reportedIndex: firstIndex + 3}, {isFenced: true, reportedIndex: firstIndex + 4},
+		{hasPoint: true, reportedIndex: firstIndex + 5},
+	} {
+		requireSuccess(t, c.commit(catalog.Command{Seal: &catalog.SealCommand{
+			SpreadTenants: []string{fmt.Sprint(index)}, LacksReports: step.lacksReports,
+			ReportedIndex: step.reportedIndex,
+		}}))
+		if point := c.state.GetRestorePoint(); (point != nil) != step.hasPoint ||
+			c.state.FencesAllTenants() != step.isFenced {
+			t.Errorf("step=%+v has point=%+v and is_fenced=%t", step, point, c.state.FencesAllTenants())
+		}
+	}
+}

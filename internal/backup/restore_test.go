@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 func TestRestoreRefusesAShorterRetention(t *testing.T) {
@@ -84,6 +85,62 @@ func TestChoiceOfBackupsNamesTheirTimesAndSizes(t *testing.T) {
 		expected := fmt.Sprintf("%016x (restore_point=1970-01-01T00:00:00Z files=%d ", id, fileCount)
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error=%v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func TestBackupAndRestoreFailWhileTheBucketLacksAListedObject(t *testing.T) {
+	for _, remedy := range []string{"object", "previous backup", "acceptance"} {
+		objects := startReliableObjectStore(t)
+		original, restored := newPointCluster(t, objects, 1), newPointCluster(t, objects, 2)
+		original.lookupLimit, restored.lookupLimit = defaultLookupLimit, defaultLookupLimit
+		var lastID model.CopyID
+		for _, isWritten := range []bool{true, false} {
+			entry := original.flushEntry()
+			original.uploadPart(entry)
+			if lastID = bucket.GetObjectID(original.state.GetPart(entry.ID)); isWritten {
+				original.putObjects(t, lastID)
+			}
+			if _, err := original.WriteNow(t.Context()); (err == nil) != isWritten {
+				t.Errorf("is_written=%t: WriteNow returned error=%v", isWritten, err)
+			}
+		}
+		restored.expectRestoreError(t, "", model.CodeUnavailable)
+		expectedFileCount := 2
+		switch remedy {
+		case "object":
+			original.putObjects(t, lastID)
+		case "previous backup":
+			requireSuccess(t, objects.Delete(t.Context(), original.lastWritten.getKey()))
+			expectedFileCount = 1
+		case "acceptance":
+			requireSuccess(t, objects.EnsureMarker(t.Context(), fmt.Sprintf(bucket.AcceptLossKeyFormat, 1)))
+		}
+		if summary, err := restored.Restore(t.Context(), ""); err != nil || summary.Files != expectedFileCount {
+			t.Errorf("%s: summary=%+v, error=%v, expected %d files", remedy, summary, err, expectedFileCount)
+		}
+	}
+}
+
+func TestSecondSuccessorOfARunningClusterDeletesNoObject(t *testing.T) {
+	for _, isRunning := range []bool{true, false} {
+		objects := startReliableObjectStore(t)
+		production := newUpgradedCluster(t, objects, 1)
+		production.addObjects(t, 1)
+		requireSuccess(t, production.Write(t.Context()))
+		var trial *testCluster
+		for id := range uint64(2) {
+			trial = newUpgradedCluster(t, objects, id+2)
+			_, err := trial.Restore(t.Context(), "")
+			requireSuccess(t, err)
+		}
+		production.addObjects(t, 2)
+		if !isRunning {
+			trial.expectSweep(t, "", 1)
+		} else if err := production.Write(t.Context()); !model.HasCode(err, model.CodeConflict) {
+			t.Errorf("error=%v, expected that the running cluster finds the first restore", err)
+		} else {
+			trial.expectSweep(t, model.CodeConflict, 1, 2)
 		}
 	}
 }

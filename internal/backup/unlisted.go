@@ -18,8 +18,8 @@ import (
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
-// An object is unlisted if a restored cluster had it but its backup did not, or if its upload ended after the catalog had
-// deleted its reservation. Its key does not name its cluster, so only its ID or the absence of other clusters shows
+// An object is unlisted if a restored cluster had it but its backup did not, or if its upload ended after the catalog
+// had deleted its reservation. Its key does not name its cluster, so only its ID or the absence of other clusters shows
 // that it has no other owner. See journal/unlisted-objects.md.
 
 const (
@@ -49,10 +49,10 @@ func (s *Service) RunSweeps(ctx context.Context, isLeader func() bool, logger *s
 	}
 }
 
-// DeleteUnlistedObjects deletes the objects of parts that neither the catalog, one of its manifest files nor the copy of an
-// abandoned backup lists. Unless ignoresGracePeriod is set, it keeps those that are younger than the retention's grace
-// period. It returns the keys of the copies that have kept an object. It fails after its deletions if it has kept objects
-// that can belong to another cluster (CodeConflict) or to a damaged manifest file.
+// DeleteUnlistedObjects deletes the objects of parts that neither the catalog, one of its manifest files nor the copy
+// of an abandoned backup lists. Unless ignoresGracePeriod is set, it keeps those that are younger than the retention's
+// grace period. It returns the keys of the copies that have kept an object. It fails after its deletions if it has kept
+// objects that can belong to another cluster (CodeConflict) or to a damaged manifest file.
 func (s *Service) DeleteUnlistedObjects(ctx context.Context, ignoresGracePeriod bool) (retainedBackupKeys []string, _ error) {
 	state := s.catalog.State()
 	if state.GetClusterVersion() < model.Version050 {
@@ -77,7 +77,9 @@ func (s *Service) DeleteUnlistedObjects(ctx context.Context, ignoresGracePeriod 
 		return nil, err
 	}
 	count := len(unlisted)
-	maps.DeleteFunc(unlisted, func(id model.CopyID, _ bool) bool { return isRelated || otherID != 0 && !issued.Includes(id) })
+	maps.DeleteFunc(unlisted, func(id model.CopyID, _ bool) bool {
+		return isRelated || otherID != 0 && !issued.Includes(id)
+	})
 	if len(unlisted) < count {
 		remainderError = model.Errorf(model.CodeConflict, "object_count=%d are unlisted: they can belong to cluster "+
 			"id=%016x; if that will never run or be restored again, delete the keys under clusters/%016[2]x/ and %s",
@@ -111,13 +113,14 @@ func (d damagedManifests) removeCandidates(objects objectSet) error {
 	count := len(objects)
 	maps.DeleteFunc(objects, func(id model.CopyID, _ bool) bool { return id < d.lastID })
 	if count -= len(objects); count > 0 && count != d.listedCount {
-		return model.Errorf(model.CodeCorrupt, "object_count=%d can be unlisted or among the listed_count=%d of damaged "+
-			"manifest files; restore those, such as key=%s", count, d.listedCount, bucket.GetObjectKey(d.lastID))
+		return model.Errorf(model.CodeCorrupt, "object_count=%d can be unlisted or among the listed_count=%d of "+
+			"damaged manifest files; restore those, such as key=%s", count, d.listedCount, bucket.GetObjectKey(d.lastID))
 	}
 	return nil
 }
 
-// listUnknownObjects returns the objects that neither the catalog nor its manifest files have. Only an import can add one.
+// listUnknownObjects returns the objects that neither the catalog nor its manifest files have. Only an import can add
+// one.
 func (s *Service) listUnknownObjects(
 	ctx context.Context, includesRecent bool,
 ) (_ objectSet, damaged damagedManifests, _ error) {
@@ -179,9 +182,12 @@ func (s *Service) waitForCurrentListings(ctx context.Context) error {
 	return s.objects.DeleteListingMarkers(ctx, prefix)
 }
 
-// findOtherCluster returns a cluster that has a backup, or is not in importedIDs and has the marker that precedes its first
-// object, or zero. It prefers a related one, which can list objects that this cluster or its predecessors have written.
-func (s *Service) findOtherCluster(ctx context.Context, importedIDs []uint64) (otherID uint64, isRelated bool, _ error) {
+// findOtherCluster returns a cluster that has a backup, or is not in importedIDs and has the marker that precedes its
+// first object, or zero. It prefers a related one, which can list objects that this cluster or its predecessors have
+// written.
+func (s *Service) findOtherCluster(
+	ctx context.Context, importedIDs []uint64,
+) (otherID uint64, isRelated bool, _ error) {
 	ownID := s.catalog.State().GetCluster().ID
 	files, markerKeys, filesErr := s.listFiles(ctx, keyPrefix)
 	otherIDs, err := bucket.ListClusterIDs(ctx, s.objects)
@@ -204,8 +210,8 @@ func (s *Service) findOtherCluster(ctx context.Context, importedIDs []uint64) (o
 	return otherID, isRelated, errors.Join(filesErr, err)
 }
 
-// removeRetainedObjects removes the unexpired objects of abandoned backups from objects, and returns the keys of the backups
-// that had some.
+// removeRetainedObjects removes the unexpired objects of abandoned backups from objects, and returns the keys of the
+// backups that had some.
 func (s *Service) removeRetainedObjects(ctx context.Context, objects objectSet) (keys []string, _ error) {
 	files, _, err := s.listFiles(ctx, abandonedKeyPrefix+keyPrefix)
 	if err != nil {

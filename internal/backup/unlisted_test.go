@@ -130,7 +130,8 @@ func TestSweepKeepsTheObjectsOfAnAbandonedBackupUntilTheyExpire(t *testing.T) {
 func (c *testCluster) putLateObject(t *testing.T) model.CopyID {
 	id := pointCluster{c, t}.reserveCopies(bucket.ObjectTargets...)[0].Copy
 	requireSuccess(t, c.commit(catalog.Command{Abandon: &catalog.AbandonCommand{Copies: []model.CopyID{id}}}))
-	requireSuccess(t, c.commit(catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: []model.CopyID{id}}}))
+	confirmation := &catalog.ConfirmDeletedCommand{Copies: []model.CopyID{id}}
+	requireSuccess(t, c.commit(catalog.Command{ConfirmDeleted: confirmation}))
 	c.putObjects(t, id)
 	return id
 }

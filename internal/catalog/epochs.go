@@ -48,7 +48,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 	c.revokePins()
 	c.expirePins()
 	c.updateHeldEpochs(command, c.getEpoch(epoch.Number-1))
-	c.beginRestorePoint(epoch)
+	c.beginRestorePoint(epoch, command)
 	c.expireHolds()
 	c.trimRefusals(c.getEpoch(epoch.Number - 1))
 	c.expireEpochs()

@@ -96,8 +96,10 @@ func (s *State) HasSpreadSender(tenant string) bool {
 }
 
 // HasHeldEpochs reports whether a new snapshot of some tenant has an earlier epoch than the newest.
-func (s *State) HasHeldEpochs() bool {
-	for _, tenant := range s.getScalars().SpreadTenants {
+func (s *State) HasHeldEpochs() bool { return s.getScalars().hasHeldEpochs() }
+
+func (s scalars) hasHeldEpochs() bool {
+	for _, tenant := range s.SpreadTenants {
 		if tenant.HeldEpoch != 0 {
 			return true
 		}

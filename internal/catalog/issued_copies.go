@@ -18,8 +18,8 @@ type CopyRange struct {
 	Start, End model.CopyID
 }
 
-// IssuedCopies has the copy IDs that this cluster, and those that it has restored, have reserved since model.Version060.
-// The key of an object names no cluster, so on a shared prefix only they show who has written it.
+// IssuedCopies has the copy IDs that this cluster, and those that it has restored, have reserved since
+// model.Version060. The key of an object names no cluster, so on a shared prefix only they show who has written it.
 type IssuedCopies struct {
 	Current CopyRange   `cbor:",omitzero"`
 	Earlier []CopyRange `cbor:",omitempty"` // An update replaces the slice.
@@ -50,11 +50,12 @@ func (c *contents) recordIssuedCopy(id model.CopyID) {
 	issued.Current.End = id + 1
 }
 
-// ListForBackup returns the ranges, of which the current one also covers the reservations that follow a backup. Its end is
-// rounded, so that a reservation alone rarely changes the backup.
+// ListForBackup returns the ranges, of which the current one also covers the reservations that follow a backup. Its end
+// is rounded, so that a reservation alone rarely changes the backup.
 func (i *IssuedCopies) ListForBackup() []CopyRange {
 	if i.Current == (CopyRange{}) {
 		return i.Earlier
 	}
-	return append(slices.Clip(i.Earlier), CopyRange{i.Current.Start, (i.Current.End/laterCopyCount + 2) * laterCopyCount})
+	end := (i.Current.End/laterCopyCount + 2) * laterCopyCount
+	return append(slices.Clip(i.Earlier), CopyRange{i.Current.Start, end})
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// FlushUploadDelay is the time after RestorePoint.DueAt from which its flushed parts get objects instead of awaiting a
-	// merge.
+	// FlushUploadDelay is the time after RestorePoint.DueAt from which its flushed parts get objects instead of
+	// awaiting a merge.
 	FlushUploadDelay = 90 * time.Second
 	// RestorePointTimeout is the time after RestorePoint.DueAt at which the lack of its backup is an error, because the
 	// previous one is then almost 5 minutes old.
@@ -22,7 +22,7 @@ const (
 // RestorePoint is an epoch whose rows and batch index records are kept in other parts than later ones, so that a backup
 // can list exactly them. The catalog has at most one. It is immutable, and its methods accept nil.
 type RestorePoint struct {
-	Epoch model.EpochNumber // No tenant's epoch was held at it, so it has a prefix of each spread sender too.
+	Epoch model.EpochNumber // It has a prefix of each spread sender too.
 	Cuts  model.Cuts        // No flush crosses them.
 	// Time is that of the oldest shard report in the epoch, which has every batch that was acknowledged earlier.
 	Time      int64
@@ -35,7 +35,7 @@ type RestorePoint struct {
 
 // RestorePointCommand changes the state of backups. Any of its fields can be set.
 type RestorePointCommand struct {
-	// Begins replaces the RestorePoint at the next seal that holds no tenant's epoch.
+	// Begins replaces the RestorePoint at the next seal whose epoch has a prefix of all senders.
 	Begins bool `cbor:",omitempty"`
 	// IsUrgent applies to the RestorePoint that is about to begin, or else to the current one.
 	IsUrgent bool `cbor:",omitempty"`
@@ -49,10 +49,21 @@ type RestorePointCommand struct {
 	AcceptsWrites bool `cbor:",omitempty"`
 	// ProtectingKeys replaces those of the BackupState.
 	ProtectingKeys *ProtectingKeys `cbor:",omitempty"`
+	Rollback       *Rollback       `cbor:",omitempty"`
 }
 
-// ProtectingKeys has keys of the bucket whose existence forbids the deletion of objects. A value is the lease time since
-// which listings have lacked the key, or zero. It is immutable.
+// Rollback is the discovery that the data directories are older than a backup of their cluster.
+type Rollback struct {
+	Key       string // Of the copy of that backup.
+	LostSince int64  // Unix nanoseconds.
+}
+
+func (c *RestorePointCommand) needsVersion060() bool {
+	return c != nil && (c.AcceptsWrites || c.ProtectingKeys != nil || c.Rollback != nil)
+}
+
+// ProtectingKeys has keys of the bucket whose existence forbids the deletion of objects. A value is the lease time
+// since which listings have lacked the key, or zero. It is immutable.
 type ProtectingKeys map[string]time.Duration
 
 // BackupState is what the writers of backups share.
@@ -70,6 +81,12 @@ type BackupState struct {
 	// AwaitsRestore is set from the creation of a cluster whose bucket can have a backup. It is never set again, so an
 	// outdated State errs toward refusals. See CheckRestore.
 	AwaitsRestore bool `cbor:",omitempty"`
+
+	// FenceIndex is that of the seal since which the requested RestorePoint has waited for the registration of a spread
+	// sender, or zero. See State.FencesAllTenants.
+	FenceIndex uint64 `cbor:",omitempty"`
+	// RollbackKey is the Rollback.Key of the last one.
+	RollbackKey string `cbor:",omitempty"`
 
 	ProtectingKeys ProtectingKeys `cbor:",omitempty"`
 	IssuedCopies   IssuedCopies   `cbor:",omitzero"`
@@ -123,7 +140,8 @@ func (p *RestorePoint) HasWaited(delay, leaseTime time.Duration) bool {
 }
 
 // IsInOverduePoint reports whether the backup that will list part is so late that no merge should replace part by one
-// without an object. The backup needs a moment without any such part, which a series of merges can postpone indefinitely.
+// without an object. The backup needs a moment without any such part, which a series of merges can postpone
+// indefinitely.
 func (s *State) IsInOverduePoint(part *Part) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -147,6 +165,10 @@ func (c *contents) updateRestorePoint(command *RestorePointCommand) {
 	backups := &c.Backups
 	backups.RequiresPoint = backups.RequiresPoint || command.ConfirmsBackup
 	backups.AwaitsRestore = backups.AwaitsRestore && !command.AcceptsWrites
+	if rollback := command.Rollback; rollback != nil && rollback.Key != backups.RollbackKey {
+		backups.RollbackKey = rollback.Key
+		c.addLosses(Loss{Times: model.TimeRange{Start: rollback.LostSince, End: c.getImportTime()}})
+	}
 	if command.ProtectingKeys != nil {
 		backups.ProtectingKeys = nil // An empty map would not survive a checkpoint.
 		if len(*command.ProtectingKeys) > 0 {
@@ -172,14 +194,9 @@ func (c *contents) updateRestorePoint(command *RestorePointCommand) {
 }
 
 // beginRestorePoint must follow updateHeldEpochs. The cuts of epoch are not below any flushed index.
-func (c *contents) beginRestorePoint(epoch *Epoch) {
-	if c.Backups.Requested == nil {
+func (c *contents) beginRestorePoint(epoch *Epoch, seal *SealCommand) {
+	if c.Backups.Requested == nil || !c.hasPrefixOfAllSenders(seal) {
 		return
-	}
-	for _, tenant := range c.SpreadTenants {
-		if tenant.HeldEpoch != 0 {
-			return
-		}
 	}
 	point := &RestorePoint{
 		Epoch: epoch.Number, Cuts: epoch.Cuts, Time: epoch.SealedAt, LeaseTime: epoch.LeaseTime,
@@ -193,7 +210,32 @@ func (c *contents) beginRestorePoint(epoch *Epoch) {
 			point.Time = min(point.Time, reportedAt)
 		}
 	}
-	c.Backups.Point, c.Backups.Requested = point, nil
+	c.Backups.Point, c.Backups.Requested, c.Backups.FenceIndex = point, nil, 0
+}
+
+// hasPrefixOfAllSenders reports that of the epoch of seal, and updates BackupState.FenceIndex. Each registration of a
+// spread sender holds an epoch, so with many tenants no seal is free of holds. All tenants then count as registered at
+// FenceIndex.
+func (c *contents) hasPrefixOfAllSenders(seal *SealCommand) bool {
+	backups := &c.Backups
+	switch {
+	case !c.hasHeldEpochs():
+		return true
+	case seal.LacksReports || c.ClusterVersion < model.Version060:
+		backups.FenceIndex = 0 // The fence would delay acknowledgements throughout an outage.
+	case backups.FenceIndex == 0:
+		backups.FenceIndex = c.Index
+	default:
+		return seal.ReportedIndex >= backups.FenceIndex
+	}
+	return false
+}
+
+// FencesAllTenants reports whether the batches of every tenant must be ordered as if it had a spread sender.
+func (s *State) FencesAllTenants() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.Backups.FenceIndex != 0
 }
 
 // cancelRestorePoint follows a command after which the parts that the RestorePoint includes are no longer its epoch.
@@ -293,4 +335,13 @@ func (s *State) LacksRestorePoint() bool {
 	}
 	isOld := func(part *Part) bool { return part.CreatedAt < current.LeaseTime-RestorePointTimeout }
 	return current.ClusterVersion < model.Version050 || len(s.ListParts(isOld)) > 0
+}
+
+// GetRollbackKey returns BackupState.RollbackKey until the operator has deleted that key, and else "".
+func (s *State) GetRollbackKey() string {
+	backups := s.GetBackupState()
+	if missedAt, isKnown := backups.ProtectingKeys[backups.RollbackKey]; !isKnown || missedAt != 0 {
+		return ""
+	}
+	return backups.RollbackKey
 }

@@ -20,7 +20,7 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
-	if c.RestorePoint != nil && c.RestorePoint.AcceptsWrites || c.Import != nil && len(c.Import.Erasures) > 0 {
+	if c.RestorePoint.needsVersion060() || c.Import != nil && len(c.Import.Erasures)+len(c.Import.IssuedCopies) > 0 {
 		return model.Version060
 	}
 	if c.Import != nil && c.Import.Metadata != nil && len(c.Import.Metadata.LostIndexes) > 0 {

@@ -61,7 +61,7 @@ func (c *reporter) WaitForReport(
 ) error {
 	f, deadline := &c.fence, leadership.StartedAt.Add(fenceDuration)
 	switch {
-	case isSpread || c.state.HasSpreadSender(tenant):
+	case isSpread || c.state.HasSpreadSender(tenant) || c.state.FencesAllTenants():
 		// A later heartbeat includes position, so it does not extend the wait.
 		if current := f.getShard(position.Shard); current.deadline.After(deadline) {
 			deadline = current.deadline

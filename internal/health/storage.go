@@ -30,6 +30,8 @@ type StorageFailures struct {
 	// AwaitsRestore and LacksRestorePoint are those of the node's catalog. The latter is false without a bucket.
 	AwaitsRestore     bool `cbor:"20,keyasint,omitempty"`
 	LacksRestorePoint bool `cbor:"21,keyasint,omitempty"`
+	// RollbackKey is catalog.State.GetRollbackKey.
+	RollbackKey string `cbor:"22,keyasint,omitempty"`
 }
 
 // DescribeVersioning returns client.ObjectStoreStatus.Versioning from the reports of all nodes.

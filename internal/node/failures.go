@@ -26,6 +26,7 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	failures.Storage = n.mover.GetFailures()
 	failures.Storage.HasBucketVersioning = n.objectMonitor.HasVersioning()
 	failures.Storage.AwaitsRestore = n.control.State().GetBackupState().AwaitsRestore
+	failures.Storage.RollbackKey = n.control.State().GetRollbackKey()
 	failures.Storage.LacksRestorePoint = n.backups != nil && n.control.State().LacksRestorePoint()
 	failures.Storage.HasOtherRetention = n.control.State().GetShardCount() > 0 && n.control.HasOtherRetention()
 	if damage := n.damage.Load(); damage != nil { // Not checkFailure: this call can arrive before the host is open.

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
+)
+
+const (
+	// defaultLookupLimit keeps the check of a backup's objects within seconds.
+	defaultLookupLimit = 16384
+	// backupLookupDivisor reduces it for a cluster's own backup, because that cluster's scrub verifies each object.
+	backupLookupDivisor = 64
+)
+
+// listMissingObjects returns the parts whose object the bucket lacks. Each of parts must have one.
+func (s *Service) listMissingObjects(ctx context.Context, parts []*catalog.Part) ([]*catalog.Part, error) {
+	missing := make([]*catalog.Part, len(parts))
+	err := admission.ForEach(ctx, len(parts), lookupConcurrency, func(ctx context.Context, index int) error {
+		exists, err := s.hasAnyObject(ctx, map[model.CopyID]bool{bucket.GetObjectID(parts[index]): true})
+		if err == nil && !exists {
+			missing[index] = parts[index]
+		}
+		return err
+	})
+	return slices.DeleteFunc(missing, func(entry *catalog.Part) bool { return entry == nil }), err
+}
+
+// sampleObjects returns up to limit of the parts with an object. Half are the newest, which a replica of the bucket
+// receives last, and the others are random.
+func sampleObjects(parts []*catalog.Part, limit int) []*catalog.Part {
+	parts = slices.DeleteFunc(slices.Clone(parts), func(entry *catalog.Part) bool { return !entry.HasObject() })
+	if len(parts) <= limit {
+		return parts
+	}
+	slices.SortFunc(parts, func(left, right *catalog.Part) int {
+		return cmp.Compare(bucket.GetObjectID(right), bucket.GetObjectID(left))
+	})
+	older := parts[limit/2:]
+	rand.Shuffle(len(older), func(left, right int) { older[left], older[right] = older[right], older[left] })
+	return parts[:limit]
+}
+
+// checkObjects fails if the bucket lacks an object of a backup of clusterID, unless the operator has accepted that.
+func (s *Service) checkObjects(
+	ctx context.Context, clusterID uint64, parts []*catalog.Part, limit int, remedy string,
+) error {
+	parts = sampleObjects(parts, limit)
+	missing, err := s.listMissingObjects(ctx, parts)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	acceptanceKey := fmt.Sprintf(bucket.AcceptLossKeyFormat, clusterID)
+	if isAccepted, err := s.objects.HasObject(ctx, acceptanceKey, 0); err != nil || isAccepted {
+		return err
+	}
+	var times model.TimeRange
+	for _, entry := range missing {
+		times = times.Union(entry.Times)
+	}
+	return model.Errorf(model.CodeUnavailable, "the bucket lacks object_count=%d of the checked_count=%d of the "+
+		"backup, such as key=%s, with records from start=%s to end=%s; %s; if they are lost, create an empty object "+
+		"with key=%s", len(missing), len(parts), bucket.GetObjectKey(bucket.GetObjectID(missing[0])),
+		model.Time(times.Start), model.Time(times.End), remedy, acceptanceKey)
+}
+
+// checkSourceObjects is checkObjects for the newest backup of cluster.
+func (s *Service) checkSourceObjects(ctx context.Context, cluster *source) error {
+	parts := make([]*catalog.Part, len(cluster.parts))
+	for index := range parts {
+		parts[index] = &cluster.parts[index]
+	}
+	remedy := "finish the copy or the replication of the bucket"
+	if len(cluster.files) > 1 {
+		remedy += ", or restore the previous backup by moving away key=" + cluster.getNewest().getKey()
+	}
+	return s.checkObjects(ctx, cluster.getNewest().clusterID, parts, s.lookupLimit, remedy)
+}
