@@ -11,6 +11,8 @@
 //	backups/<cluster ID>/running-<predecessor's ID>
 //	                                             A marker: the restored cluster has run after the restore.
 //	backups/<cluster ID>/fenced-<node ID>        A marker: a recovery has given up that node.
+//	has-backups                                  A marker that a new cluster can read before listings show a backup.
+//	erasures/<cluster ID>/<erasure ID>           The tenant, limits and start of an erasure, without its rules.
 //	abandoned-backups/<cluster ID>/<catalog index>-<XXH3>
 //	                                             A copy of a backup that is later than the cluster's data directories.
 //	clusters/<cluster ID>/nodes/<random text>    A marker by which nodes with different host names compare locations.

@@ -9,7 +9,9 @@ is valid. The other keys got 401, after which a Collector drops its batch.
 On Linux, so does one for up to a minute while a process has the file open for writing, which a refused read lease shows. A file that
 ends within an entry can shorten its scopes or its tenant, so such a change gets 503 for the same time.
 
-**Cost.** A revoked key's batches get 503 for a second. A copy that pauses for longer still gives 401 if the node may not
-take a lease, because it does not own the file.
+Only the file's owner may take that lease. A node that may not, or runs on another system, assumes a writer. A checksum line was rejected, because operators edit the file by hand.
 
-**Test.** `TestPartlyCopiedFileRefusesNoBatchPermanently`, `TestPausedCopyChangesNoKey`.
+**Cost.** A revoked key's batches get 503 for a second, or for a minute if the node does not own the file. A copy that makes no progress for a minute gives 401, since it
+cannot be told from the deletion of the last keys.
+
+**Test.** `TestPartlyCopiedFileRefusesNoBatchPermanently`, `TestPausedCopyChangesNoKey`, `TestFileOfAnotherOwnerCanHaveAWriter`.

@@ -20,8 +20,17 @@ In `backup`, any other false 404 repeats a write or gives a refusal that the nex
 
 **Cost.** Objects are deleted 30 s later. A backup takes `retry_timeout` if a listing still has a deleted file that it needs to read.
 
-**Limit.** A store that hides an old key from two requests in a row, which is beyond the visibility delay that `retry_timeout` bounds, still has these effects.
+**Stale answers at any time.** The rules above each assume a bound on staleness. Two more need less:
 
-**Tests.** `TestStaleReadReleasesNoObjectOfAnAbandonedBackup`, `TestStaleReadOfAManifestFileAbandonsNoBackup`, `TestOneBackupBetweenFailuresReleasesNoObject`,
+- The catalog remembers each copy and marker that a listing has ever shown. While one is missing, no object is deleted, for a day or the shorter `tiers.retention_grace`.
+  An erasure shortens that to four retry timeouts, since it has the operator delete those keys. The cost is a day's garbage after each such deletion.
+- A backup that is listed but cannot be read fails the next backup. It was taken for one that needs no object, and deleted.
+
+**Limit.** A key that every request has lacked looks exactly like one that was never written, and one that all have lacked for a day like a deleted one. A cluster that ever
+deletes an object must act on one of those. Likewise, a later backup whose index the old copies have passed is taken for their own if each object that only it has is
+missing twice, and a manifest file that is missing for `retry_timeout` retains none of its objects.
+
+**Tests.** `TestCopyThatTheBucketHidesForHoursStillRetainsItsObjects`, `TestListedBackupThatReadsLackIsNotDeleted`,
+`TestRestoreMarkerThatTheBucketHidesStillStopsDeletions`, `TestStaleReadReleasesNoObjectOfAnAbandonedBackup`, `TestStaleReadOfAManifestFileAbandonsNoBackup`, `TestOneBackupBetweenFailuresReleasesNoObject`,
 `TestObjectsOutlastTheListingsOfAStoreWithALongRetryTimeout`, `TestStaleListingReleasesNoObjectOfAnAbandonedBackup`,
 `TestLaterBackupThatOneListingOmitsIsStillRestored`, `TestLaterBackupThatOneListingOmitsOutlastsItsPredecessor` and `TestStaleListingHidesNoBackupFromARestore`.

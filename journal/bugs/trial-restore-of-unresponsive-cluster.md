@@ -9,7 +9,10 @@ was down or could not reach the bucket, the trial cluster merged adopted objects
 
 **Fix.** Adopted parts get `catalog.FinalLevel`, so they are never merged. Only retention deletes them, which the old cluster applies too.
 
-**Cost.** Small objects that the old cluster had not merged stay small. A trial cluster with a shorter retention still deletes by that, after
-`tiers.retention_grace`, unless the old cluster answers the marker by then.
+**Cost.** Small objects that the old cluster had not merged stay small.
 
-**Test.** `TestRestoredPartsAreNeverMerged`, and `TestColdTierOnSimulator` on real processes.
+**A shorter retention** in the trial cluster still deleted the objects after `tiers.retention_grace`. A backup now has its cluster's policy, and a restore refuses if it would
+delete any of the backup's records earlier. For a backup of 0.5.0, the age of its parts less a day stands for the policy, and one without a restore point is not checked. Inheriting
+the policy was rejected, because records would outlive the configured retention. An operator who shortens it after the restore, or erases, still deletes shared objects.
+
+**Test.** `TestRestoredPartsAreNeverMerged`, `TestRestoreRefusesAShorterRetention`, and `TestColdTierOnSimulator` on real processes.

@@ -1,0 +1,18 @@
+# A restore adopted a backup whose objects the bucket lacked
+
+Status: fixed
+
+**Found by** an independent model tester (`restore_ignores_missing_objects`).
+
+**Symptom.** On a replica of the bucket that had the newest backup but not its newest objects, the restore succeeded and deleted the intact previous backup.
+Reads and resends then got 503. `admin backup` also succeeded on an emptied bucket.
+
+**Cause.** Neither looked up an object.
+
+**Fix.** Both look up the listed objects, and fail unless `accept-missing-objects` exists. An automatic fallback to the previous backup was rejected, because
+the replication can still deliver the objects.
+
+**Limit.** A restore checks 16,384 entries, half of them the newest, and a backup 256. Neither opens manifest files: 13 months at the full load have some 30 million
+objects, and are left to the scrub.
+
+**Test.** `TestBackupAndRestoreFailWhileTheBucketLacksAListedObject`.
