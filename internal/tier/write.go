@@ -31,8 +31,8 @@ const (
 var errReservationFailed = errors.New("reserve copies")
 
 // Put reserves and writes durable, verified copies of data: one object for the cold tier, and otherwise files on
-// different nodes and, if possible, in different zones. There are two files, or three if shards have five voters and
-// the cluster has a bucket. If two disks cannot take the data, it becomes an object.
+// different nodes and, if possible, in different zones. There are two files, and a third as bucket.ThirdFilePolicy
+// says. If two disks cannot take the data, it becomes an object.
 // The caller must commit the locations within catalog.ReservationLifetime, or should Abandon them.
 func (s *Store) Put(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error) {
 	return s.put(ctx, part.File{Data: data, Checksum: xxh3.Hash(data)}, tier)
@@ -114,14 +114,13 @@ func (s *Store) putObject(ctx context.Context, file part.File) ([]catalog.Locati
 	return locations, err
 }
 
-// putFilesWithoutObject completes keptFiles. With write-through, a part that has no object yet gets as many files as a
-// quorum of a shard has logs, so that it survives the same losses.
+// putFilesWithoutObject completes keptFiles.
 func (s *Store) putFilesWithoutObject(
 	ctx context.Context, file part.File, tier model.Tier, keptFiles []catalog.Location,
 ) ([]catalog.Location, error) {
 	request := placer.Request{Tier: tier, Kept: keptFiles, Count: placer.MinFileCount, MaxLoad: disk.FullFraction}
-	if s.Bucket.IsWriteThrough() {
-		request.OptionalCount = max(s.Catalog.State().GetQuorumSize()-placer.MinFileCount, 0)
+	if policy := s.Bucket.GetThirdFilePolicy(); policy != bucket.NoThirdFile {
+		request.OptionalCount, request.IsOptionalSpare = 1, policy == bucket.SpareThirdFile
 	}
 	return s.putFiles(ctx, file, request)
 }

@@ -69,7 +69,7 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 }
 
 // removeDamagedCopy takes a copy out of the catalog, so that under_replicated counts its part and the planner repairs
-// that. It keeps the last copy on a node that is not lost, because nothing could replace the bytes that are intact.
+// that. It keeps the copy unless another file is intact, because nothing else could replace the ranges that are.
 func (m *Mover) removeDamagedCopy(ctx context.Context, damagedCopy localCopy, damage error) error {
 	state := m.Catalog.State()
 	entry := state.GetPart(damagedCopy.entry.ID)
@@ -84,9 +84,11 @@ func (m *Mover) removeDamagedCopy(ctx context.Context, damagedCopy localCopy, da
 		"part", entry.ID, "copy", damagedCopy.location.Copy, "damage", damage)
 	m.metrics.damagedCopies.Inc()
 	m.hasFoundDamage = true
+	isIncomplete := m.disk.GetSize(damagedCopy.location.Copy) != entry.SizeBytes // It cannot be combined with another.
 	hasOtherFile := slices.ContainsFunc(entry.Locations, func(other catalog.Location) bool {
 		node := state.GetNode(other.Node)
-		return node != nil && !node.Lost && !m.IsLocal(other)
+		return node != nil && !node.Lost && !m.IsLocal(other) &&
+			(isIncomplete || node.Up && m.store.VerifyCopy(ctx, entry, other) == nil)
 	})
 	// A missing file has no intact bytes, and a refill replaces it at a limited rate.
 	if isRefilled := entry.HasObject() && errors.Is(damage, fs.ErrNotExist); !hasOtherFile && !isRefilled {
@@ -100,7 +102,7 @@ func (m *Mover) removeDamagedCopy(ctx context.Context, damagedCopy localCopy, da
 	return nil
 }
 
-// restoreDamagedCopies overwrites each damaged local copy with the verified contents of another copy.
+// restoreDamagedCopies overwrites each damaged local copy with the verified contents of other copies.
 func (m *Mover) restoreDamagedCopies(ctx context.Context) error {
 	copyIDs := map[model.CopyID]bool{}
 	for _, id := range m.disk.ListCopiesToVerify() {
@@ -137,7 +139,9 @@ func (m *Mover) restoreCopy(ctx context.Context, storedCopy localCopy) error {
 	m.metrics.damagedCopies.Inc()
 	data, err := m.store.ReadFile(ctx, storedCopy.entry)
 	if err != nil {
-		return errors.Join(damage, err)
+		if data = m.store.CombineDamagedCopies(ctx, storedCopy.entry); data == nil {
+			return errors.Join(damage, err)
+		}
 	}
 	if err := m.store.WriteCopy(ctx, storedCopy.location, data, identity.Checksum); err != nil {
 		// This disk cannot hold the copy. Once identity.Copy is out of the catalog, the planner replaces it.

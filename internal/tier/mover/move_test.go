@@ -39,7 +39,7 @@ var longHotAge = Options{HotAge: 100 * day, WarmAge: 200 * day}
 func isAbsentFrom(node *testNode) func(*catalog.Part) bool {
 	return func(entry *catalog.Part) bool {
 		_, exists := placer.FindLocation(entry.Locations, node.NodeID)
-		return !exists && len(entry.ListFiles()) == placer.MinFileCount
+		return !exists && len(entry.ListFiles()) >= placer.MinFileCount
 	}
 }
 
@@ -253,7 +253,7 @@ func TestAbandonedAndUnknownFilesAreDeleted(t *testing.T) {
 		requireSuccess(t, err)
 	}
 	requireSuccess(t, store.Disk.WriteChunk(disk.Identity{Copy: 1, SizeBytes: 10}, 0, []byte("half")))
-	c.waitUntil("the unknown file is deleted", func() bool { return c.countStoredCopies() == placer.MinFileCount+1 })
+	c.waitUntil("the unknown file is deleted", func() bool { return c.countStoredCopies() == catalog.MaxFileCount+1 })
 	c.advanceTime(catalog.ReservationLifetime)
 	c.waitUntilOnlyLiveCopiesRemain()
 
@@ -352,7 +352,7 @@ func TestFailedReservationMakesNoPartCold(t *testing.T) {
 		t.Errorf("locations=%v error=%v, expected code=%s", locations, err, model.CodeUnavailable)
 	}
 	locations, err := store.Put(t.Context(), data, model.Hot)
-	if err != nil || len(locations) != placer.MinFileCount || locations[0].Tier != model.Hot {
-		t.Errorf("the retry has locations=%v error=%v, expected %d hot copies", locations, err, placer.MinFileCount)
+	if err != nil || len(locations) != catalog.MaxFileCount || locations[0].Tier != model.Hot {
+		t.Errorf("the retry has locations=%v error=%v, expected %d hot copies", locations, err, catalog.MaxFileCount)
 	}
 }

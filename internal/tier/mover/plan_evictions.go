@@ -46,7 +46,8 @@ func (p *pass) planEviction(node *catalog.Node, diskParts []*catalog.Part, endLo
 	}
 }
 
-// chooseEviction prefers spare space in the part's own tier, then in the warm tier, and then the object store.
+// chooseEviction prefers spare space in the part's own tier, then in the warm tier, and then the object store. A
+// spare third file is dropped if its tier has no space.
 func (p *pass) chooseEviction(node *catalog.Node, entry *catalog.Part) *move {
 	files := p.classifyFiles(entry)
 	otherFiles := slices.DeleteFunc(files.listRetained(), func(location catalog.Location) bool {
@@ -55,7 +56,9 @@ func (p *pass) chooseEviction(node *catalog.Node, entry *catalog.Part) *move {
 	for tier := entry.GetTier(); tier < model.Cold; tier++ {
 		request := p.newRequest(entry, tier, placer.SpareFraction)
 		request.Excluded, request.RequiresRole = []model.NodeID{node.ID}, true
-		request.Count, request.OptionalCount = request.Count+request.OptionalCount, 0 // Only an object replaces a file.
+		if !request.IsOptionalSpare { // Only an object replaces a required file.
+			request.Count, request.OptionalCount = request.Count+request.OptionalCount, 0
+		}
 		if tier == entry.GetTier() {
 			request.Kept = otherFiles
 		}

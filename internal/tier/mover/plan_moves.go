@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/tier/disk"
 	"github.com/epochstore/epochstore/internal/tier/member"
 	"github.com/epochstore/epochstore/internal/tier/placer"
@@ -142,6 +143,7 @@ func (p *pass) newRequest(entry *catalog.Part, tier model.Tier, maxLoad float64)
 	}
 	if !entry.HasObject() { // See planThirdFiles.
 		request.OptionalCount = max(p.classifyFiles(entry).durableCount-request.Count, 0)
+		request.IsOptionalSpare = p.thirdFilePolicy == bucket.SpareThirdFile
 	}
 	// A move to fewer files needs the bucket. One that keeps their number frees the hot disks during an outage too.
 	if tier > entry.GetTier() && (p.hasBucketJobFailed || len(request.FailureCounts) > 0) {

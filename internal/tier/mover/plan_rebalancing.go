@@ -100,7 +100,7 @@ func getFileNodes(entry *catalog.Part) (files fileNodes, isComplete bool) {
 // 2*MergeDelay is likely to be merged soon.
 func (p *pass) isSettled(entry *catalog.Part, futurePolicy agePolicy) bool {
 	tier := entry.GetTier()
-	return p.classifyFiles(entry).durableCount == p.getFileCount(entry, tier) &&
+	return p.classifyFiles(entry).durableCount >= p.getFileCount(entry, tier) &&
 		p.leaseTime-entry.CreatedAt > 2*p.options.MergeDelay && p.getRequiredTier(entry, futurePolicy) == tier
 }
 

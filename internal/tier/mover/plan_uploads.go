@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/tier/placer"
 )
 
@@ -20,31 +21,35 @@ const (
 	maxUrgentThirdFileAge = time.Hour
 )
 
-// planThirdFiles gives a part without an object as many files as a quorum of a shard has logs, from the newest part. It
-// leaves a part to its upload while uploads succeed, or else an upgrade would copy all parts.
+// planThirdFiles gives the parts without an object a third file, from the newest. It leaves a part to its upload while
+// uploads succeed, or else an upgrade would copy all parts.
 func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
-	if !p.bucket.IsWriteThrough() || p.Catalog.State().GetQuorumSize() <= placer.MinFileCount {
+	if p.thirdFilePolicy == bucket.NoThirdFile {
 		return
 	}
-	unplacedCount, isBusy := 0, p.isClusterBusy()
+	unplacedCount, isBusy, isSpare := 0, p.isClusterBusy(), p.thirdFilePolicy == bucket.SpareThirdFile
+	canUpload := p.bucket.IsWriteThrough() && p.uploadFailure.count == 0
 	for _, entry := range slices.Backward(diskParts) {
-		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && p.uploadFailure.count == 0) {
+		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && canUpload) {
 			continue
 		}
 		files, cause := p.classifyFiles(entry), reasonRepair
-		if isBusy || p.leaseTime-entry.CreatedAt > maxUrgentThirdFileAge {
+		if isSpare || isBusy || p.leaseTime-entry.CreatedAt > maxUrgentThirdFileAge {
 			cause = reasonRefill
 		}
 		if files.durableCount != placer.MinFileCount || files.drainingCount > 0 {
 			continue
 		}
-		p.backlogBytes[cause] += entry.SizeBytes
+		if !isSpare {
+			p.backlogBytes[cause] += entry.SizeBytes
+		}
 		if unplacedCount >= maxUnplacedRefills {
 			continue
 		}
 		request := p.newRequest(entry, entry.GetTier(), placer.EvictionFraction+placer.OutageMarginFraction)
-		request.Kept, request.Count = files.listRetained(), catalog.MaxFileCount
-		if plannedMove := p.completeRequest(entry, request); plannedMove == nil || !p.startMove(cause, plannedMove) {
+		request.Kept, request.OptionalCount = files.listRetained(), 1
+		plannedMove := p.completeRequest(entry, request)
+		if plannedMove == nil || len(plannedMove.Targets) == 0 || !p.startMove(cause, plannedMove) {
 			unplacedCount++
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/pacing"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/tier/placer"
 )
 
@@ -193,6 +194,7 @@ type pass struct {
 	backlogBytes    map[reason]int64
 	defersAgeMoves  bool // See shouldDeferAgeMoves.
 	isBucketMissing bool // See Mover.IsBucketMissing.
+	thirdFilePolicy bucket.ThirdFilePolicy
 }
 
 // newPassLocked needs parts that were listed under p.mutex. A job leaves p.running only after its commit is in the local
@@ -202,7 +204,7 @@ func (p *planner) newPassLocked(ctx context.Context, parts []*catalog.Part) *pas
 	maps.DeleteFunc(p.failures, func(key partKey, _ failure) bool { return state.GetPart(key.id) == nil })
 	return &pass{
 		planner: p, ctx: ctx, parts: parts, placement: placer.New(state.ListNodes()),
-		policy: p.getAgePolicy(), isBucketMissing: p.IsBucketMissing(),
+		policy: p.getAgePolicy(), isBucketMissing: p.IsBucketMissing(), thirdFilePolicy: p.bucket.GetThirdFilePolicy(),
 		leaseTime: state.GetLeaseTime(), startTime: time.Now(), backlogBytes: map[reason]int64{},
 	}
 }

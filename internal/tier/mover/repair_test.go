@@ -10,11 +10,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/tier/disk"
+	"github.com/epochstore/epochstore/internal/tier/placer"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
@@ -44,7 +44,7 @@ func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
 }
 
 func TestRepairAvoidsADiskThatRefusesCopies(t *testing.T) {
-	c := newTestCluster(t, longHotAge,
+	c := newTestClusterAtVersion(t, model.Version050, longHotAge, // Parts have no spare file.
 		repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: true, zone: "first"})...)
 	c.createRewrittenParts(5)
 	// The catalog prefers this node for its zone, but no write to it succeeds.
@@ -85,7 +85,7 @@ func TestBatchIndexGetsASecondZoneOnAHalfFullDisk(t *testing.T) {
 }
 
 func TestRunningNodeThatIsLostGetsNoCopyAndPlansNothing(t *testing.T) {
-	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})...)
+	c := newTestCluster(t, longHotAge, repeatNode(4, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})...)
 	c.createRewrittenParts(5)
 	c.setLiveness(c.nodes[0], true, true)
 	if entry := c.flush(0, c.buildBlock("a", 0, 1)); !isAbsentFrom(c.nodes[0])(entry) || c.nodes[0].isPlanner() {
@@ -97,17 +97,87 @@ func TestRunningNodeThatIsLostGetsNoCopyAndPlansNothing(t *testing.T) {
 	}
 }
 
+// flipBit corrupts one byte of a file.
+func (c *testCluster) flipBit(location catalog.Location, offset int64) {
+	data, err := os.ReadFile(c.getCopyPath(location))
+	requireSuccess(c.t, err)
+	data[offset] ^= 1
+	requireSuccess(c.t, os.WriteFile(c.getCopyPath(location), data, 0o600))
+}
+
+func TestCorruptFileBesideALostNodeLosesNoRow(t *testing.T) {
+	for _, stage := range []string{"flushed", "merged without a bucket", "warm without a bucket", "upgraded"} {
+		t.Run(stage, func(t *testing.T) {
+			version := model.MaxClusterVersion
+			if stage == "upgraded" {
+				version = model.Version050
+			}
+			c := newTestClusterAtVersion(t, version, Options{ScrubInterval: time.Hour, MergeDelay: time.Hour},
+				repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: stage != "flushed"})...)
+			c.flush(0, c.buildBlock("a", 0, 100))
+			if stage != "flushed" {
+				c.compact()
+			}
+			switch stage {
+			case "warm without a bucket":
+				c.advanceTime(7 * time.Hour)
+				c.waitUntil("the part is warm", func() bool { return c.listLiveParts()[0].GetTier() == model.Warm })
+			case "upgraded":
+				if c.runPlannerPass(); len(c.listLiveParts()[0].Locations) != placer.MinFileCount {
+					t.Fatalf("locations=%+v before the finalization, expected two", c.listLiveParts()[0].Locations)
+				}
+				c.mustCommit(catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
+				c.waitUntil("the part has three files", func() bool { return len(c.listLiveParts()[0].Locations) == 3 })
+			}
+			entry := c.listLiveParts()[0]
+			c.flipBit(entry.Locations[0], (entry.SizeBytes-entry.TailBytes)/4)
+			c.destroyNodes(entry.Locations[1].Node)
+			reader := c.getNode(entry.Locations[0].Node)
+			reader.store.ClearCaches()
+			c.verifyNewestRows(reader)
+		})
+	}
+}
+
+func TestSpareThirdFilesTakeNoCapacityFromOtherParts(t *testing.T) {
+	const capacityBytes = 200_000
+	c := newTestCluster(t, Options{MergeDelay: time.Hour},
+		repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: true, capacityBytes: capacityBytes})...)
+	// Three files of each part would take over 90% of the disks.
+	for sumSizes(c.listLiveParts()) < capacityBytes*92/100 {
+		c.flush(0, c.buildBlock("a", 0, 200))
+		c.waitUntil("the disks are below the threshold of an eviction", func() bool {
+			return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+				return float64(node.store.GetDiskUsage().UsedBytes) > (placer.EvictionFraction+0.05)*capacityBytes
+			})
+		})
+	}
+	c.waitForAllParts("no part has one file", func(entry *catalog.Part) bool { return len(entry.Locations) > 1 })
+	c.verifyNewestRows(c.nodes[0])
+}
+
+func TestFilesThatAreCorruptInDifferentRangesRestoreEachOther(t *testing.T) {
+	c := newTestCluster(t, Options{ScrubInterval: time.Hour, MergeDelay: time.Hour},
+		repeatNode(2, nodeConfig{roles: hotAndWarm})...)
+	entry := c.flush(0, c.buildBlock("a", 0, 100), c.buildBlock("b", 0, 100))
+	restartedNode := c.getNode(entry.Locations[0].Node)
+	restartedNode.stop()
+	for index := range int64(6) {
+		c.flipBit(entry.Locations[index%2], entry.SizeBytes*(index+1)/8)
+	}
+	c.startNode(restartedNode, nodeConfig{roles: hotAndWarm})
+	c.waitUntil("both files are intact", func() bool { return c.hasIntactCopies(entry.ID) })
+	c.verifyNewestRows(restartedNode)
+}
+
 func TestIntactRangesOfTheLastCopyStayReadable(t *testing.T) {
-	c := newTestCluster(t, Options{ScrubInterval: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, Options{ScrubInterval: time.Hour}, repeatNode(2, nodeConfig{roles: hotAndWarm})...)
 	for _, node := range c.nodes {
 		node.stopMover()
 	}
 	entry := c.flush(0, c.buildBlock("a", 0, 100), c.buildBlock("b", 0, 100))
-	path := c.getCopyPath(entry.Locations[0])
-	data, err := os.ReadFile(path)
-	requireSuccess(t, err)
-	data[(entry.SizeBytes-entry.TailBytes)/4] ^= 1 // In the first block.
-	requireSuccess(t, os.WriteFile(path, data, 0o600))
+	c.addNode(nodeConfig{roles: catalog.RoleCatalog}).stopMover()
+	c.flipBit(entry.Locations[0], (entry.SizeBytes-entry.TailBytes)/4) // In the first block.
 	if c.getNode(entry.Locations[0].Node).disk.VerifyCopy(disk.IdentifyCopy(entry, entry.Locations[0])) == nil {
 		t.Fatal("the copy is intact")
 	}
@@ -122,8 +192,7 @@ func TestIntactRangesOfTheLastCopyStayReadable(t *testing.T) {
 			}
 			return err
 		})
-		_, err := reader.ReadBlock(t.Context(), 0, nil)
-		if knownbugtest.ExpectFailure(t, "corrupt_file_beside_lost_node_loses_rows", err); !model.HasCode(err, model.CodeUnavailable) {
+		if _, err := reader.ReadBlock(t.Context(), 0, nil); !model.HasCode(err, model.CodeUnavailable) {
 			t.Errorf("the corrupt block has error=%v, expected code=%s", err, model.CodeUnavailable)
 		}
 	}

@@ -31,8 +31,8 @@ func (m *Mover) getOwnAges() tierAges {
 	}
 }
 
-// IsBucketMissing reports whether no running node has a bucket with the cluster's objects. Unlike an outage, that does not
-// end by itself. Only the planner knows it.
+// IsBucketMissing reports whether no running node has a bucket with the cluster's objects. Unlike an outage, that does
+// not end by itself. Only the planner knows it.
 func (m *Mover) IsBucketMissing() bool {
 	return m.getOwnAges().IsBucketMissing && !slices.ContainsFunc(m.listAgeReporters(), func(node *catalog.Node) bool {
 		ages, isKnown := m.peerAges.Load(node.ID)

@@ -47,9 +47,12 @@ type Request struct {
 	Count     int // The number of files that it needs, including kept.
 	// OptionalCount is the number of further files that it gets if nodes qualify.
 	OptionalCount int
-	Kept          []catalog.Location // The files that it has already.
-	Preferred     []model.NodeID
-	Excluded      []model.NodeID
+	// IsOptionalSpare confines those files to spare capacity: to nodes with the tier's role that have not failed, are
+	// not degraded and stay below RefillFraction.
+	IsOptionalSpare bool
+	Kept            []catalog.Location // The files that it has already.
+	Preferred       []model.NodeID
+	Excluded        []model.NodeID
 	// FailureCounts has the nodes on which earlier attempts have failed. Those with the fewest failures are chosen.
 	FailureCounts map[model.NodeID]int
 	MaxLoad       float64 // The load that a chosen node may reach.
@@ -122,7 +125,12 @@ func (p *Placer) ScoreNode(node *catalog.Node, tier model.Tier, others []catalog
 func (p *Placer) ChooseLocations(request Request) []catalog.Location {
 	locations := slices.Clone(request.Kept)
 	for len(locations) < request.Count+request.OptionalCount {
-		node := p.ChooseNode(request, locations)
+		var node *catalog.Node
+		if len(locations) >= request.Count && request.IsOptionalSpare {
+			node = p.chooseSpareNode(request, locations)
+		} else {
+			node = p.ChooseNode(request, locations)
+		}
 		if node == nil && len(locations) < request.Count {
 			return nil
 		}
@@ -132,6 +140,18 @@ func (p *Placer) ChooseLocations(request Request) []catalog.Location {
 		locations = append(locations, catalog.Location{Tier: request.Tier, Node: node.ID})
 	}
 	return locations[len(request.Kept):]
+}
+
+// chooseSpareNode is ChooseNode under the conditions of Request.IsOptionalSpare.
+func (p *Placer) chooseSpareNode(request Request, others []catalog.Location) *catalog.Node {
+	request.MaxLoad, request.RequiresRole = min(request.MaxLoad, RefillFraction), true
+	request.Excluded = slices.Clone(request.Excluded)
+	for _, node := range p.Nodes {
+		if node.IsDegraded() || request.FailureCounts[node.ID] > 0 {
+			request.Excluded = append(request.Excluded, node.ID)
+		}
+	}
+	return p.ChooseNode(request, others)
 }
 
 // ChooseNode ranks by failures, by fitness, by staying below EvictionFraction, by not being degraded and by
