@@ -130,6 +130,9 @@ func (c *contents) hasCopy(id model.CopyID) bool {
 	return isUsed || isReserved || isGarbage
 }
 
+// GetNextCopyID returns an ID above that of every issued copy.
+func (s *State) GetNextCopyID() model.CopyID { return s.getScalars().NextCopyID }
+
 // IsCopyIssued reports whether the copy ID has been assigned. An issued copy that is not known never becomes known
 // again, so even an outdated State can tell an orphan file from one whose reservation it has yet to apply.
 func (s *State) IsCopyIssued(id model.CopyID) bool { return id < s.getScalars().NextCopyID }

@@ -285,6 +285,48 @@ func TestLocationPollNamesTheErrorOfTheNodesOwnBucket(t *testing.T) {
 	})
 }
 
+func TestObjectsThatAnAbsentMemberListsOutlastTheirMerge(t *testing.T) {
+	for _, event := range []string{"return", "timeout"} {
+		t.Run(event, func(t *testing.T) {
+			c := newTestCluster(t, Options{}, repeatNode(4, nodeConfig{roles: hotAndWarm})...)
+			addColdRows := func() (object model.CopyID) {
+				c.flush(0, c.buildBlock("a", 20*day, 10))
+				requireSuccess(t, c.nodes[0].Compact(t.Context()))
+				c.waitForUploads()
+				if parts := c.listLiveParts(); len(parts) != 1 {
+					t.Fatalf("live_part_count=%d, expected one", len(parts))
+				}
+				return bucket.GetObjectID(c.listLiveParts()[0])
+			}
+			waitForDeletion := func(object model.CopyID) {
+				c.waitUntil("the object is deleted", func() bool {
+					c.advanceTime(catalog.RecentEpochLifetime / 8)
+					return !c.state.IsCopyKnown(object)
+				})
+			}
+			listedObject := addColdRows()
+			listedPart, absentNode := c.listLiveParts()[0], c.nodes[3]
+			absentNode.stop()
+			c.setLiveness(absentNode, false, true)
+			c.nodes[0].stopMover()
+			c.nodes[0].recordAbsentMembers()
+			c.nodes[0].stop, c.nodes[0].stopMover = runMover(t, c.nodes[0].Mover, c.nodes[0].Transport)
+			laterObject := addColdRows()
+			addColdRows()
+			waitForDeletion(laterObject)
+			if !c.state.IsCopyKnown(listedObject) || !c.isObjectIntact(listedPart) {
+				t.Fatal("the object that the absent member lists is deleted")
+			}
+			if event == "return" {
+				c.startNode(absentNode, nodeConfig{roles: hotAndWarm})
+			} else {
+				c.advanceTime(maxAbsenceRetention)
+			}
+			waitForDeletion(listedObject)
+		})
+	}
+}
+
 func TestRetainedObjectIsDeletedOnlyAfterItsRelease(t *testing.T) {
 	var retainedID atomic.Uint64
 	options := Options{IsObjectRetained: func(id model.CopyID) bool { return uint64(id) == retainedID.Load() }}

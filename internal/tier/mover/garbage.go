@@ -1,10 +1,12 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -21,6 +23,9 @@ const (
 	// restoreNoticeFactor multiplies the retry timeout. A listing can lag by two, first that from which a restore takes a
 	// backup, and then that which shows this cluster the restore's marker.
 	restoreNoticeFactor = 4
+	// maxAbsenceRetention is how long an obsolete object stays for a member that is down. It bounds the delay of
+	// retention.
+	maxAbsenceRetention = 24 * time.Hour
 )
 
 // deleteGarbage calls remove for the selected garbage, and confirms the copies for which it succeeds.
@@ -76,18 +81,51 @@ func (m *Mover) deleteGarbageFiles(ctx context.Context) error {
 }
 
 func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
+	m.recordAbsentMembers()
 	if m.bucket.Client == nil || !m.isPlanner() {
 		return nil
 	}
+	isListedByAbsentMember := m.newAbsenceFilter()
 	// The inputs of a merge become garbage RecentEpochLifetime after they have left the backups.
 	delay := max(restoreNoticeFactor*m.bucket.Client.GetRetryTimeout()-catalog.RecentEpochLifetime, 0)
 	return m.deleteGarbage(ctx, func(garbage catalog.Garbage) bool {
 		isBackedUp := m.options.WriteBackup == nil || int64(garbage.ObsoleteAt+delay) < m.backupLeaseTime.Load()
-		return garbage.Tier == model.Cold && garbage.Manifest == nil && isBackedUp &&
+		return garbage.Tier == model.Cold && garbage.Manifest == nil && isBackedUp && !isListedByAbsentMember(garbage) &&
 			(m.options.IsObjectRetained == nil || !m.options.IsObjectRetained(garbage.Copy))
 	}, func(garbage catalog.Garbage) error {
 		return m.store.DeleteObject(ctx, garbage.Copy)
 	})
+}
+
+// recordAbsentMembers updates m.firstUnknownCopies. Every node calls it, so that a new planner retains no more objects.
+func (m *Mover) recordAbsentMembers() {
+	state, copies := m.Catalog.State(), map[model.NodeID]model.CopyID{}
+	for _, node := range state.ListNodes() {
+		if !node.Up {
+			copies[node.ID] = cmp.Or(m.firstUnknownCopies[node.ID], state.GetNextCopyID())
+		}
+	}
+	m.firstUnknownCopies = copies
+}
+
+// newAbsenceFilter returns a function that reports whether an obsolete object must stay because a member that is down
+// can list it. That member can be behind a partition, where an operator recovers the cluster from its state. An erasure
+// takes precedence.
+func (m *Mover) newAbsenceFilter() func(catalog.Garbage) bool {
+	var firstUnknownCopy model.CopyID
+	for _, id := range m.firstUnknownCopies {
+		firstUnknownCopy = max(firstUnknownCopy, id)
+	}
+	state := m.Catalog.State()
+	releaseTime := state.GetLeaseTime() - maxAbsenceRetention
+	for _, erasure := range state.ListErasures() {
+		if erasure.IsRunning() && erasure.WritesEndedAt != 0 {
+			releaseTime = max(releaseTime, erasure.WritesEndedAt)
+		}
+	}
+	return func(garbage catalog.Garbage) bool {
+		return garbage.Copy < firstUnknownCopy && garbage.ObsoleteAt > releaseTime
+	}
 }
 
 // runBackups retries a failed backup early, so that the status does not report a fault long after its end. A

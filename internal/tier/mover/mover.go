@@ -87,6 +87,10 @@ type Mover struct {
 
 	rollupProgress rollupProgress // Only fetchLimits uses it.
 
+	// firstUnknownCopies has, for each member that is down, an ID from which it knows no copy. Only
+	// deleteGarbageObjects uses it.
+	firstUnknownCopies map[model.NodeID]model.CopyID
+
 	// Reconcile and then the scrubber of files use these.
 	unverifiedCopies []localCopy
 	hasFoundDamage   bool
