@@ -60,13 +60,18 @@ func (b *Bucket) RemoveLostParts(
 	return slices.DeleteFunc(slices.Clone(parts), b.IsKnownLost), nil
 }
 
+// IsLossAccepted reports whether the operator has created the object of AcceptLossKeyFormat.
+func (b *Bucket) IsLossAccepted(ctx context.Context) (isAccepted bool, err error) {
+	err = b.Client.List(ctx, b.FormatClusterKey(AcceptLossKeyFormat), func(objstore.Object) { isAccepted = true })
+	return isAccepted, err
+}
+
 func (b *Bucket) findLostObjects(ctx context.Context, request lossRequest) (lostIDs []model.CopyID, err error) {
 	if b.Client == nil {
 		return nil, ErrNoObjectStore
 	}
-	ids, isAccepted := request.Copies, false
-	err = b.Client.List(ctx, b.FormatClusterKey(AcceptLossKeyFormat), func(objstore.Object) { isAccepted = true })
-	if err != nil || !isAccepted {
+	ids := request.Copies
+	if isAccepted, err := b.IsLossAccepted(ctx); err != nil || !isAccepted {
 		return nil, err
 	}
 	if err := b.ConfirmLocation(ctx, true); err != nil {

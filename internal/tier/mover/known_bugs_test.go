@@ -6,6 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 )
 
+// The simulator keeps no versions.
 func TestDamagedObjectIsRepaired(t *testing.T) {
 	c := newTestCluster(t, Options{ScrubInterval: testPollInterval},
 		repeatNode(3, nodeConfig{roles: hotAndWarm})...)

@@ -296,7 +296,7 @@ func (s *objectScrubber) scrubObject(ctx context.Context, object scrubbedObject)
 			return err
 		}
 		s.metrics.scrubbedBytes.Add(float64(object.SizeBytes))
-		if damage != nil && s.restoreFromFile(ctx, object, damage) {
+		if damage != nil && (s.restoreFromFile(ctx, object, damage) || s.restoreFromVersion(ctx, object.Identity)) {
 			damage = nil
 		}
 	}
