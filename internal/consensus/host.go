@@ -57,7 +57,9 @@ type Options struct {
 	FileSystem wal.FileSystem // Replaces Directory if not nil.
 	// StampPath is a file of this node in a file system in memory. Without it, a restart needs the voters' reports.
 	StampPath string
-	Transport *rpc.Transport
+	// FetchOutsideStamp returns a result of Host.EncodeOutsideStamp from storage outside the nodes, or nil. Optional.
+	FetchOutsideStamp func() []byte
+	Transport         *rpc.Transport
 	// NewStateMachine is called once for each replica, before its first Restore or Apply.
 	NewStateMachine func(*Group) StateMachine
 	// ResolveAddress returns the current address of a node, or "" to use the last known one. Optional.
@@ -99,6 +101,7 @@ type Host struct {
 	proposedBytes atomic.Int64 // Proposed and not yet applied, in all groups.
 	isDiskStalled atomic.Bool
 	isDiskHung    atomic.Bool
+	isRolledBack  atomic.Bool
 	snapshotSlots chan struct{} // Limits the snapshots that are in memory for sending.
 
 	pollTimes sync.Map                  // By model.NodeID, the time.Time of the last poll that the peer answered.
@@ -131,6 +134,7 @@ func Open(options Options) (_ *Host, err error) {
 	if err := h.recoverFromDisk(); err != nil {
 		return nil, classifyDiskError(err)
 	}
+	h.checkOutsideStamp()
 	h.metrics.register(options.Registerer)
 	return h, nil
 }

@@ -30,6 +30,8 @@ type report struct {
 	IsCallerLost bool `cbor:",omitempty"`
 	// HeldSuspension is the suspension of the caller's replica that the node witnesses, or zero.
 	HeldSuspension suspensionID `cbor:",omitzero"`
+	// IsRolledBack means that the replica is known to have forgotten a part of its past. See Host.IsRolledBack.
+	IsRolledBack bool `cbor:",omitempty"`
 
 	isOfLostDisk bool // The report is empty for that reason.
 }
@@ -94,6 +96,7 @@ func (h *Host) handleQuery(ctx context.Context, request queryRequest) (report, e
 			replica.advanceRejoin()
 		}
 		localReport := h.createReport(request.Group)
+		localReport.IsRolledBack = h.mayHaveForgotten(request.Group)
 		localReport.IsCallerLost = h.isNodeLost(request.From.ID)
 		localReport.HeldSuspension = h.getHeldSuspension(replicaKey{node: request.From.ID, group: request.Group})
 		return localReport

@@ -28,6 +28,7 @@ type ReplicaSummary struct {
 	CommitIndex   uint64
 	SnapshotIndex uint64
 	LastReplicaID uint64
+	IsRolledBack  bool `cbor:",omitempty"` // See Host.IsRolledBack.
 	// Voters has those of the committed and of the latest membership. The group needs a majority of both.
 	Voters [2][]model.Peer
 }
@@ -58,11 +59,29 @@ func (h *Host) SummarizeReplicas(ctx context.Context) (map[GroupID]ReplicaSummar
 				summaries[id] = ReplicaSummary{
 					Term: state.Term, LastTerm: lastEntry.Term, LastIndex: lastEntry.Index, CommitIndex: state.Commit,
 					SnapshotIndex: state.Snapshot.Index, LastReplicaID: max(latest.LastReplicaID, state.ReplicaID),
-					Voters: [2][]model.Peer{r.store.getMembership(state.Commit).listPeers(false), latest.listPeers(false)},
+					Voters: [2][]model.Peer{
+						r.store.getMembership(state.Commit).listPeers(false), latest.listPeers(false),
+					},
+					IsRolledBack: h.mayHaveForgotten(id),
 				}
 			}
 		}
 		return summaries
+	})
+}
+
+// ReadLogTail returns the data of the local entries of a group after an index, committed or not, with nil for Raft's
+// own. The result is empty if the log does not have all of them.
+func (h *Host) ReadLogTail(ctx context.Context, id GroupID, after uint64) ([][]byte, error) {
+	return callOnLoop(ctx, h, func() (entries [][]byte) {
+		for index, r := after+1, h.replicas[id]; r != nil && index <= r.store.getLastIndex(); index++ {
+			entry, err := r.store.readEntry(index)
+			if err != nil {
+				return nil
+			}
+			entries = append(entries, slices.Clone(getUserData(entry)))
+		}
+		return entries
 	})
 }
 

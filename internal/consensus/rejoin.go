@@ -58,7 +58,8 @@ func (r *replica) startRejoin() {
 // proves that for the boots on this machine. It does not cover a copy of the directory that ran elsewhere between them,
 // so a peer must also have been running since: it would have the copy's stamp, and would not have verified this boot.
 func (r *replica) isProvenIntact() bool {
-	return r.store.state.RejoinedBoot >= max(r.host.volatileStamp.record.FirstIntactBoot, r.host.firstWitnessedBoot)
+	return !r.host.mayHaveForgotten(r.group.id) &&
+		r.store.state.RejoinedBoot >= max(r.host.volatileStamp.record.FirstIntactBoot, r.host.firstWitnessedBoot)
 }
 
 // hasVoterReport reports whether another voter of the membership on disk has accepted this boot. A copy of the
@@ -154,10 +155,13 @@ func (r *replica) mayHaveCommittedAfter(lastEntry entryID) bool {
 		var aheadVoters []model.Peer
 		voters, forgetfulCount := possible.listPeers(false), 0
 		for _, voter := range voters {
-			if voter.ID == self || state.reports[voter.ID].isOfLostDisk {
+			switch peerReport := state.reports[voter.ID]; {
+			case voter.ID == self || peerReport.isOfLostDisk:
 				forgetfulCount++
-			} else if state.mayBeAhead(voter.ID, lastEntry) {
+			case state.mayBeAhead(voter.ID, lastEntry):
 				aheadVoters = append(aheadVoters, voter)
+			case peerReport.IsRolledBack:
+				forgetfulCount++
 			}
 		}
 		if !containsNode(voters, self) {
@@ -181,12 +185,18 @@ func (r *replica) tickRejoin() {
 	r.completeRejoinIfPossible()
 	if state.reports != nil {
 		r.publishRejoinStatus()
+	} else if r.host.IsRolledBack() {
+		r.host.clearRollbackIfRejoined()
 	}
 }
 
 func (r *replica) publishRejoinStatus() {
 	state := &r.rejoin
+	hasLostQuorum := r.hasLostQuorum()
 	awaitedVoters := slices.DeleteFunc(r.listOtherVoters(), func(peer model.Peer) bool {
+		if hasLostQuorum && state.reports[peer.ID].isOfLostDisk {
+			return false
+		}
 		return state.reports == nil || !state.isUnreachable[peer.ID] ||
 			!state.mayBeAhead(peer.ID, r.store.getLastEntryID())
 	})
@@ -204,7 +214,7 @@ func (r *replica) advanceRejoin() {
 }
 
 func (r *replica) endWaitIfPossible() {
-	if !r.rejoin.isWaiting || !r.knowsCurrentVoters() || r.mayHaveCommittedAfter(maxEntryID) {
+	if !r.rejoin.isWaiting || !r.knowsCurrentVoters() || r.mayHaveCommittedAfter(maxEntryID) || r.hasLostQuorum() {
 		return
 	}
 	if missingVoters := r.listMissingVoters(); len(missingVoters) > 0 && r.rejoin.fenceTerm == 0 {

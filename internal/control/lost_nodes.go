@@ -32,6 +32,8 @@ type AwaitedNode struct {
 	Name          string          `cbor:"2,keyasint" json:"name"`
 	BlocksCatalog bool            `cbor:"3,keyasint" json:"blocks_catalog"`
 	BlockedShards []model.ShardID `cbor:"4,keyasint" json:"blocked_shards"`
+	// IsAwaitedByOldDisk means that a waiting replica is on a disk that is known to be an old copy.
+	IsAwaitedByOldDisk bool `cbor:"5,keyasint,omitempty" json:"-"`
 }
 
 // lossTracker knows which nodes are lost, and which ones the replicas wait for.
@@ -105,6 +107,7 @@ func (c *lossTracker) listLocallyAwaitedNodes(context.Context, struct{}) (nodes 
 	for _, group := range c.listGroups() {
 		for _, voter := range group.Status().AwaitedVoters {
 			awaitedNode := AwaitedNode{ID: voter.ID, BlocksCatalog: group.ID() == CatalogGroup}
+			awaitedNode.IsAwaitedByOldDisk = c.host.Load().IsRolledBack()
 			if node := c.getNewestState().GetNode(voter.ID); node != nil {
 				awaitedNode.Name = node.Name
 			}
@@ -212,6 +215,7 @@ func (c *lossTracker) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
 		nodesByID[awaitedNode.ID] = AwaitedNode{
 			ID: awaitedNode.ID, Name: cmp.Or(previous.Name, awaitedNode.Name),
 			BlocksCatalog: previous.BlocksCatalog || awaitedNode.BlocksCatalog, BlockedShards: slices.Compact(shards),
+			IsAwaitedByOldDisk: previous.IsAwaitedByOldDisk || awaitedNode.IsAwaitedByOldDisk,
 		}
 	}
 	nodes := slices.AppendSeq([]AwaitedNode{}, maps.Values(nodesByID))
@@ -233,6 +237,11 @@ func (c *lossTracker) DeclareLost(ctx context.Context, name string, abandonsData
 	}
 	var blockingNames []string
 	for _, awaitedNode := range c.ListAwaitedNodes(ctx) {
+		if awaitedNode.Name == name && awaitedNode.IsAwaitedByOldDisk {
+			return model.Errorf(model.CodeConflict, "another node runs on an old copy of its data directory, so node "+
+				"name=%q can have the only copy of acknowledged batches; start it or, if it is permanently lost, run "+
+				"`epochstore admin recover %s`, which states the gaps", name, name)
+		}
 		if awaitedNode.Name == name {
 			lostPeer.ID = awaitedNode.ID
 		}

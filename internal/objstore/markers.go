@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -102,6 +103,28 @@ func (c *Client) HasObject(ctx context.Context, key string, minSizeBytes int64) 
 		err = c.confirmMissingKey(ctx, key, err)
 	}
 	return exists, err
+}
+
+// ReadSmallObject returns all of an object that need not exist, or nil if key shows none now.
+func (c *Client) ReadSmallObject(ctx context.Context, key string) (data []byte, err error) {
+	target := c.getEndpoint(key)
+	err = c.retry(ctx, target, "lookup", key, 0, func(ctx context.Context) error {
+		body, _, _, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, minio.GetObjectOptions{})
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		defer func() { _ = body.Close() }()
+		data, err = io.ReadAll(body)
+		return err
+	})
+	return data, err
+}
+
+// WriteSmallObject is Put without the wait for the object's visibility.
+func (c *Client) WriteSmallObject(ctx context.Context, key string, data []byte) error {
+	return c.upload(ctx, key, data)
 }
 
 // confirmMissingKey returns nil if a listing lacks key, whose lookup has failed with refusal. S3 answers 403 for a

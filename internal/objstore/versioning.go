@@ -55,7 +55,8 @@ func (c *Client) ReadIntactVersion(ctx context.Context, key string, sizeBytes in
 }
 
 func (e *endpoint) readVersion(ctx context.Context, version minio.ObjectInfo) ([]byte, error) {
-	body, _, _, err := e.core.GetObject(ctx, e.bucket, version.Key, minio.GetObjectOptions{VersionID: version.VersionID})
+	options := minio.GetObjectOptions{VersionID: version.VersionID}
+	body, _, _, err := e.core.GetObject(ctx, e.bucket, version.Key, options)
 	if err != nil {
 		return nil, err
 	}

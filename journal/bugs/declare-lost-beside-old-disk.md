@@ -1,4 +1,4 @@
-# `declare-lost` beside an old disk loses batches (open)
+# `declare-lost` beside an old disk loses batches
 
 Status: limit
 
@@ -9,8 +9,10 @@ without those batches.
 
 **Cause.** These are two disk faults, and the batches are only on A.
 
-**Why no fix is possible.** B and C cannot tell B's old copy from an intact disk after a reboot, which is
+**Fix of the statement.** With a bucket, B [finds that its disk is old](../outside-stamps.md). `declare-lost` is then refused, a replacement ends no wait, and `admin recover` states the gap.
+
+**Why no more is possible.** Without the bucket, B and C cannot tell B's old copy from an intact disk after a reboot, which is
 [why they wait](restart-waits-for-missing-node.md). The command exists to end that wait, and no reachable disk has the batches. If A
 returns, it [exits with its log unchanged](declared-lost-node-deletes-only-copy.md).
 
-**Test.** `TestDeclaringANodeLostBesideAnOldDiskLosesNoEntry`, expected to fail.
+**Test.** `TestOnlyARecoveryContinuesWithALostAndAnOldDisk`, `TestLostNodeBesideAnOldDiskNeedsARecovery`. `TestDeclaringANodeLostBesideAnOldDiskLosesNoEntry` has no bucket, and is expected to fail.

@@ -1,0 +1,108 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wal/waltest"
+)
+
+// commitThenRestoreDisks commits "acknowledged" while laggingNodes are down. It then stops all nodes, after they have
+// saved their outside stamps, and gives oldNodes their disks from before the commit.
+func (c *testCluster) commitThenRestoreDisks(oldNodes, laggingNodes []*testNode) {
+	stopNodes(laggingNodes...)
+	var disks []*waltest.FileSystem
+	for _, node := range oldNodes {
+		disks = append(disks, node.disk.CloneAfterPowerLoss(c.random))
+	}
+	c.commit(testGroup, "acknowledged")
+	for _, node := range c.nodes {
+		if host := node.host.Load(); host != nil {
+			c.waitForEntry(testGroup, "acknowledged", node)
+			node.outsideStamp = host.EncodeOutsideStamp()
+		}
+	}
+	stopNodes(c.nodes...)
+	for index, node := range oldNodes {
+		node.disk = disks[index]
+	}
+}
+
+func rebootNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.reboot()
+	}
+}
+
+func TestTwoOldDisksWithOutsideStampsWaitForADownVoter(t *testing.T) {
+	c := startFiveVoters(t)
+	intact, oldNodes, laggingNodes := c.nodes[0], c.nodes[1:3], c.nodes[3:]
+	c.commitThenRestoreDisks(oldNodes, laggingNodes)
+	startNodes(laggingNodes...)
+	clearStamps(laggingNodes...)
+	rebootNodes(oldNodes...)
+	c.expectNoCommit()
+	oldNodes[0].waitForAwaitedVoter(intact)
+	intact.start()
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "acknowledged", c.nodes[3:]...)
+}
+
+func TestIntactDisksWithOutsideStampsWaitForNoDownVoter(t *testing.T) {
+	c := startFiveVoters(t)
+	c.commitThenRestoreDisks(nil, c.nodes[3:])
+	rebootNodes(c.nodes[1:]...)
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "acknowledged", c.nodes[1:]...)
+}
+
+func TestOldCopiesOfAllDisksStartDespiteTheirOutsideStamps(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	stopNodes(c.nodes...)
+	var disks []*waltest.FileSystem
+	for _, node := range c.nodes {
+		disks = append(disks, node.disk.CloneAfterPowerLoss(c.random))
+	}
+	startNodes(c.nodes...)
+	c.commitThenRestoreDisks(nil, nil)
+	c.mayDiverge.Store(true)
+	c.leaderTerms.Clear()
+	for index, node := range c.nodes {
+		node.disk = disks[index]
+	}
+	rebootNodes(c.nodes...)
+	c.commit(testGroup, "after")
+	for _, node := range c.nodes {
+		c.waitUntil("the node has a stamp", func() bool { return node.host.Load().EncodeOutsideStamp() != nil })
+	}
+}
+
+func TestOnlyARecoveryContinuesWithALostAndAnOldDisk(t *testing.T) {
+	c := startCluster(t, 3)
+	lost, old, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes...)
+	c.commitThenRestoreDisks(c.nodes[1:2], c.nodes[2:])
+	c.mayDiverge.Store(true)
+	lagging.start()
+	clearStamps(lagging)
+	old.reboot()
+	lost.declareLost()
+	c.expectNoCommit()
+	old.waitForAwaitedVoter(lost)
+
+	summaries, err := old.host.Load().SummarizeReplicas(t.Context())
+	if err != nil || !summaries[testGroup].IsRolledBack {
+		t.Fatalf("summaries=%+v error=%v, expected a replica that is rolled back", summaries, err)
+	}
+	recovery := Recovery{
+		Group: testGroup, Term: summaries[testGroup].Term + 1, LastReplicaID: 3,
+		Survivors: []model.NodeID{lagging.peer.ID},
+	}
+	if err := old.host.Load().RecoverGroup(t.Context(), recovery); err != nil {
+		t.Fatal(err)
+	}
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "after", old, lagging)
+}
