@@ -27,6 +27,7 @@ type Command struct {
 	SetRetention   *RetentionPolicy       `cbor:",omitempty"`
 	DeclareLost    *DeclareLostCommand    `cbor:",omitempty"`
 	Recover        *RecoverCommand        `cbor:",omitempty"`
+	LateBatches    *LateBatchesCommand    `cbor:",omitempty"`
 	Initialize     *InitializeCommand     `cbor:",omitempty"`
 	SetInitialSize *SetInitialSizeCommand `cbor:",omitempty"`
 	RegisterNode   *Node                  `cbor:",omitempty"`
@@ -134,6 +135,7 @@ type ShardReport struct {
 	ReportedAt int64
 	Leader     model.NodeID
 	Voters     []model.NodeID
+	Term       uint64 `cbor:",omitempty"` // See Shard.ReportedTerm.
 }
 
 // NodeStatus is the liveness and disk usage of a node.

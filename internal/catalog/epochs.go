@@ -124,8 +124,10 @@ func (c *contents) applyShardReport(epoch *Epoch, report ShardReport) {
 	if epoch.UnflushedTenants != nil {
 		epoch.UnflushedTenants[report.Shard] = report.UnflushedTenants
 	}
-	if shard := c.shards[report.Shard]; shard.Leader != report.Leader || !slices.Equal(shard.Voters, report.Voters) {
+	if shard := c.shards[report.Shard]; shard.Leader != report.Leader || shard.ReportedTerm != report.Term ||
+		!slices.Equal(shard.Voters, report.Voters) {
 		updatedShard := *shard
+		updatedShard.ReportedTerm = report.Term
 		updatedShard.Leader, updatedShard.Voters = report.Leader, report.Voters
 		c.shards[report.Shard] = &updatedShard
 	}

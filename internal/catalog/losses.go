@@ -33,6 +33,17 @@ func (s *State) ListLosses(epoch *Epoch, tenant string) (periods []model.TimeRan
 	return periods
 }
 
+// Combine returns what two consecutive RecoverCommands give up together.
+func (e RecoveryEffects) Combine(next RecoveryEffects) RecoveryEffects {
+	e.Losses = mergeLosses(slices.Concat(e.Losses, next.Losses))
+	e.LostParts.Bytes += next.LostParts.Bytes
+	e.LostParts.Files += next.LostParts.Files
+	e.LostRowCount += next.LostRowCount
+	e.LosesBatchIndex = e.LosesBatchIndex || next.LosesBatchIndex
+	e.LosesReadableParts = e.LosesReadableParts || next.LosesReadableParts
+	return e
+}
+
 // addLosses states losses from the next epoch on.
 func (c *contents) addLosses(losses ...Loss) {
 	if losses = mergeLosses(losses); len(losses) > maxTenantLossCount {

@@ -53,6 +53,9 @@ type recovery struct {
 	DiscardedTimes []model.TimeRange // Of the rows that earlier epochs had, and Epoch lacks.
 	// Lost commands can have committed the copies in [FirstUnknownCopy, FirstUnknownCopy+recoveryIDGap). Zero for none.
 	FirstUnknownCopy model.CopyID
+	// Nodes and WallTime are those of the command, since model.Version060.
+	Nodes    []model.NodeID `cbor:",omitempty"`
+	WallTime int64          `cbor:",omitempty"`
 }
 
 // RecoveryEffects is what a RecoverCommand gives up.
@@ -197,6 +200,9 @@ func (c *contents) applyRecovery(command *RecoverCommand) error {
 	if command.IsCatalogRecovered {
 		record.FirstUnknownCopy = c.NextCopyID
 		c.NextCopyID, c.NextPartID = c.NextCopyID+recoveryIDGap, c.NextPartID+recoveryIDGap
+	}
+	if c.ClusterVersion >= model.Version060 {
+		record.Nodes, record.WallTime = command.Nodes, command.WallTime
 	}
 	c.Recoveries = append(slices.Clip(c.Recoveries), record)
 	c.replaceEpochs(epoch)

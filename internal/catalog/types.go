@@ -66,8 +66,10 @@ type Shard struct {
 	DesiredNodes []model.NodeID
 	Voters       []model.NodeID // As last reported by the leader.
 	Leader       model.NodeID   // As last reported; a hint.
-	FlushedIndex uint64         // The entries up to this index are in committed parts.
-	Recovery     RecoveryPoint  `cbor:",omitzero"`
+	// ReportedTerm is at least that of the entry at the last reported index. It is zero if unknown.
+	ReportedTerm uint64        `cbor:",omitempty"`
+	FlushedIndex uint64        // The entries up to this index are in committed parts.
+	Recovery     RecoveryPoint `cbor:",omitzero"`
 	// TenantHashes has the tenants of the unflushed entries up to TenantHashesIndex.
 	TenantHashes      TenantHashes `cbor:",omitempty"`
 	TenantHashesIndex uint64       `cbor:",omitempty"`

@@ -20,6 +20,10 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
+	if c.LateBatches != nil ||
+		c.Seal != nil && slices.ContainsFunc(c.Seal.Shards, func(report ShardReport) bool { return report.Term != 0 }) {
+		return model.Version060
+	}
 	if c.RestorePoint.needsVersion060() || c.Import != nil && len(c.Import.Erasures)+len(c.Import.IssuedCopies) > 0 {
 		return model.Version060
 	}
@@ -60,6 +64,11 @@ func (s *SealCommand) hasVersion040ReportFields() bool {
 
 // RemoveReportFieldsAfter clears the fields about the reports that version lacks.
 func (s *SealCommand) RemoveReportFieldsAfter(version model.ClusterVersion) {
+	if version < model.Version060 {
+		for index := range s.Shards {
+			s.Shards[index].Term = 0
+		}
+	}
 	if version < model.Version050 {
 		for index := range s.Shards {
 			s.Shards[index].TenantHashes = nil

@@ -35,6 +35,10 @@ func (c *Client) registerHandlers() {
 	rpc.Register(transport, methodListAwaited, c.listLocallyAwaitedNodes)
 	rpc.Register(transport, methodDeclareLost, c.receiveLossDeclaration)
 	rpc.Register(transport, methodCheckLoss, c.checkLoss)
+	rpc.Register(transport, methodReportLateBatches,
+		func(ctx context.Context, command catalog.LateBatchesCommand) (struct{}, error) {
+			return struct{}{}, c.CommitLateBatches(ctx, command)
+		})
 	rpc.Register(transport, methodReserveCreation, c.creation.reserve)
 	rpc.Register(transport, methodWaitForNode, func(ctx context.Context, request nodeIndex) (struct{}, error) {
 		local, err := c.getLocalLeader()

@@ -105,6 +105,9 @@ func (r *recoverer) getInventory(ctx context.Context, lostPeers []model.Peer) (r
 	if err == nil {
 		result.Replicas, err = host.SummarizeReplicas(ctx)
 	}
+	if err == nil && !c.HasReadLease() {
+		result.CatalogTail, err = host.ReadLogTail(ctx, CatalogGroup, result.CatalogIndex)
+	}
 	result.Watermarks = map[model.ShardID]map[string]int64{}
 	for group := range result.Replicas {
 		if group != CatalogGroup {
@@ -181,7 +184,7 @@ func (r *recoverer) coordinateRecovery(ctx context.Context, request RecoveryRequ
 	report, err := r.restartShards(ctx, lostPeers)
 	report.CatalogSource, report.BucketFindings = preview.CatalogSource, findings
 	if plan.catalog != nil { // Its first command has already given up the parts.
-		report.RecoveryEffects, report.EndsSnapshots = preview.RecoveryEffects, true
+		report.RecoveryEffects, report.EndsSnapshots = preview.Combine(report.RecoveryEffects), true
 	}
 	return report, err
 }
@@ -207,7 +210,7 @@ func (r *recoverer) planRecovery(ctx context.Context, lostPeers []model.Peer, ha
 }
 
 func (r *recoverer) describePlan(plan recoveryPlan) RecoveryReport {
-	state := r.client.getNewestState()
+	state := plan.state
 	getName := func(peer model.Peer) string {
 		if node := state.GetNode(peer.ID); node != nil {
 			return node.Name

@@ -47,7 +47,7 @@ func (r *recoverer) prepareBucket(ctx context.Context, plan *recoveryPlan, mustF
 	if r.bucket == nil {
 		return findings, nil
 	}
-	state := r.client.getNewestState()
+	state := plan.state
 	findLaterBackup := func() error {
 		if plan.catalog == nil { // Backups and deletions need the catalog.
 			return nil

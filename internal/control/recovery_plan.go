@@ -19,6 +19,8 @@ type inventory struct {
 	Copy         consensus.ReplicaSummary
 	CatalogIndex uint64         // Of that copy, or of the replica if it is newer.
 	ReachedNodes []model.NodeID // Those of the request that have answered this node.
+	// CatalogTail has the entries of the replica's log after CatalogIndex, which a recovery from that log commits.
+	CatalogTail [][]byte `cbor:",omitempty"`
 }
 
 // groupRecovery is a consensus.Recovery and the node that runs it.
@@ -41,6 +43,7 @@ type recoveryPlan struct {
 	catalog *groupRecovery // Nil if the catalog has a majority.
 	shards  []groupRecovery
 	command catalog.RecoverCommand
+	state   *catalog.State // The one to which command applies.
 
 	survivors     []model.NodeID
 	silentHolders []string // See RecoveryReport.
@@ -56,6 +59,7 @@ type survivors struct {
 	newest         consensus.ReplicaSummary
 	commitIndex    uint64
 	compactedIndex uint64
+	rolledBack     []model.NodeID // Their disks are known to be old copies.
 }
 
 func (p *recoveryPlanner) findSurvivors(group consensus.GroupID) (found survivors) {
@@ -71,6 +75,9 @@ func (p *recoveryPlanner) findSurvivors(group consensus.GroupID) (found survivor
 		}
 		recovery.Survivors = append(recovery.Survivors, id)
 		recovery.Term, recovery.LastReplicaID = max(recovery.Term, summary.Term), max(recovery.LastReplicaID, summary.LastReplicaID)
+		if summary.IsRolledBack {
+			found.rolledBack = append(found.rolledBack, id)
+		}
 		found.commitIndex = max(found.commitIndex, summary.CommitIndex)
 		found.compactedIndex = max(found.compactedIndex, summary.SnapshotIndex)
 	}
@@ -89,12 +96,17 @@ func (p *recoveryPlanner) hasLostMajority(found survivors, recordedVoters []mode
 	return slices.ContainsFunc(found.newest.Voters[:], func(peers []model.Peer) bool {
 		voters := listPeerIDs(peers)
 		if len(voters) == 0 {
-			voters = slices.Clone(recordedVoters)
+			voters = recordedVoters
 		}
-		voterCount := len(voters)
-		return 2*len(slices.DeleteFunc(voters, func(id model.NodeID) bool {
-			return !p.isSilent(id) && !slices.Contains(found.recovery.Survivors, id)
-		})) <= voterCount
+		lostCount, oldCount := 0, 0
+		for _, id := range voters {
+			if slices.Contains(found.rolledBack, id) {
+				oldCount++
+			} else if !p.isSilent(id) && !slices.Contains(found.recovery.Survivors, id) {
+				lostCount++
+			}
+		}
+		return 2*lostCount >= len(voters) || consensus.HasLostQuorum(len(voters), lostCount, oldCount)
 	})
 }
 
@@ -111,16 +123,37 @@ func (p *recoveryPlanner) requireAnswers(subject string, nodes []model.NodeID) e
 
 func (p *recoveryPlanner) buildPlan() (plan recoveryPlan, err error) {
 	plan.command = catalog.RecoverCommand{Nodes: slices.Clone(p.lostNodes), CompactedIndexes: map[model.ShardID]uint64{}}
-	plan.survivors, plan.silentHolders = slices.Collect(maps.Keys(p.inventories)), p.listSilentHolders()
 	if plan.catalog, err = p.planCatalog(); err != nil {
 		return plan, err
 	}
+	if plan.catalog != nil && !plan.catalog.UsesSnapshot {
+		if err := p.applyCatalogTail(p.inventories[plan.catalog.Source.ID]); err != nil {
+			return plan, err
+		}
+	}
+	plan.state = p.state
+	plan.survivors, plan.silentHolders = slices.Collect(maps.Keys(p.inventories)), p.listSilentHolders()
 	for _, shard := range p.state.ListShards() {
 		if err := p.planShard(shard, &plan); err != nil {
 			return plan, err
 		}
 	}
 	return plan, nil
+}
+
+// applyCatalogTail replaces p.state by the state at the end of the log of source, from which the catalog restarts.
+func (p *recoveryPlanner) applyCatalogTail(source inventory) error {
+	state := catalog.NewState()
+	if err := state.Restore(p.state.CreateCheckpoint().Encode()); err != nil {
+		return err
+	}
+	for offset, entry := range source.CatalogTail {
+		if index := source.CatalogIndex + 1 + uint64(offset); index == state.GetIndex()+1 {
+			state.Apply(index, entry)
+		}
+	}
+	p.state = state
+	return nil
 }
 
 func (p *recoveryPlanner) listSilentHolders() []string {
@@ -159,6 +192,18 @@ func (p *recoveryPlanner) planCatalog() (*groupRecovery, error) {
 	return &found.recovery, nil
 }
 
+// getSealedIndex returns the index through which the newest epoch proves a log to be committed, or zero. A follower
+// learns of a commit later than the catalog can. A log that ends in the reported term, or a later one, has that
+// leader's entries.
+func (p *recoveryPlanner) getSealedIndex(shard *catalog.Shard, log consensus.ReplicaSummary) uint64 {
+	cut := p.state.GetNewestEpoch().Cuts.GetIndex(shard.ID)
+	isReported := cut > max(shard.FlushedIndex, shard.Recovery.Index) // Those raise the cut without a report.
+	if !isReported || shard.ReportedTerm == 0 || log.LastTerm < shard.ReportedTerm {
+		return 0
+	}
+	return min(cut, log.LastIndex)
+}
+
 func (p *recoveryPlanner) planShard(shard *catalog.Shard, plan *recoveryPlan) error {
 	found := p.findSurvivors(GetShardGroup(shard.ID))
 	if found.compactedIndex > shard.FlushedIndex {
@@ -176,9 +221,10 @@ func (p *recoveryPlanner) planShard(shard *catalog.Shard, plan *recoveryPlan) er
 			plan.command.Nodes = append(plan.command.Nodes, id)
 		}
 	}
-	log := catalog.ShardRecovery{Shard: shard.ID, CommitIndex: found.commitIndex, LastIndex: found.newest.LastIndex}
+	commitIndex := max(found.commitIndex, p.getSealedIndex(shard, found.newest))
+	log := catalog.ShardRecovery{Shard: shard.ID, CommitIndex: commitIndex, LastIndex: found.newest.LastIndex}
 	// The uncommitted entries of a log can differ from the flushed ones at their indexes.
-	if found.commitIndex < max(shard.FlushedIndex, 1) {
+	if commitIndex < max(shard.FlushedIndex, 1) {
 		log, found.recovery.UsesSnapshot = catalog.ShardRecovery{Shard: shard.ID}, true
 	}
 	log.Watermarks = p.inventories[found.recovery.Source.ID].Watermarks[shard.ID]

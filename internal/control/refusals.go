@@ -21,6 +21,7 @@ type refusalSet struct {
 
 // ReportAcceptance counts a batch that this node has acknowledged.
 func (c *reporter) ReportAcceptance(tenant string, signal model.Signal) {
+	c.acknowledgements.recordBatch(tenant, time.Now())
 	c.batches.addBatch(time.Now(), catalog.RefusalKey{Tenant: tenant, Signal: signal}, false)
 }
 

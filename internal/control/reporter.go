@@ -18,6 +18,8 @@ type reporter struct {
 	refusals refusalSet
 	batches  batchCounter
 	links    linkMonitor
+
+	acknowledgements acknowledgementTimes
 }
 
 // buildHeartbeat dates each report at the last confirmation of its leadership.
@@ -59,6 +61,10 @@ func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTim
 		}
 		for _, report := range c.options.ReportShards() {
 			if status := statuses[GetShardGroup(report.Shard)]; status.IsLeader {
+				// The report can have entries of a later leader.
+				if group := host.GetGroup(GetShardGroup(report.Shard)); group != nil {
+					report.Term = group.Status().Term
+				}
 				report.ReportedAt = reportTime - int64(max(now.Sub(status.ConfirmedAt), 0))
 				report.Leader, report.Voters = message.Node, listPeerIDs(status.Voters)
 				reports = append(reports, report)

@@ -99,6 +99,8 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 	})
 	tasks.Go(func() error { return n.deleteRetiredState(backgroundContext) })
 	tasks.Go(func() error { return n.scrubRaftState(backgroundContext) })
+	tasks.Go(func() error { return n.saveOutsideStamps(backgroundContext) })
+	tasks.Go(func() error { return n.collectLateBatches(backgroundContext) })
 	tasks.Go(func() error {
 		n.credentials.run(backgroundContext)
 		return nil
@@ -130,7 +132,9 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 		}
 		return nil
 	})
-	return ignoreError(tasks.Wait(), context.Canceled)
+	err := tasks.Wait()
+	n.reportLateBatches(err)
+	return ignoreError(err, context.Canceled)
 }
 
 func (n *node) shutDown(ctx context.Context, servers servers) {
@@ -230,7 +234,7 @@ func (n *node) openHost() error {
 		IsNodeRetired: n.control.IsNodeRetired, IsNodeFenced: n.control.IsNodeFenced,
 		ListZoneNodes: n.control.ListZonePeers,
 		OnSpareChange: n.store.SetSpareLogBytes, OnSync: n.latencies.RecordSync, OnPoll: n.latencies.RecordRoundTrip,
-		GetRecentStall: n.latencies.GetRecentStall,
+		GetRecentStall: n.latencies.GetRecentStall, FetchOutsideStamp: n.fetchOutsideStamp,
 	}
 	return retryRead(context.Background(), func() (err error) {
 		n.host, err = consensus.Open(options)

@@ -12,7 +12,8 @@ Status: limit
 The bytes thus exist nowhere else. A second object in the same bucket doubles the cost of 13 months, and shares the usual causes: a lifecycle
 rule, a deleted prefix or bucket. An independent copy is what the bucket's versioning and replication provide.
 
-**What is done.** Reads fail instead of omitting rows, the status names the object and a bucket without versioning, and
+**What is done.** The scrub, which a failed read also starts, restores the object from any version in the bucket that has its checksum. It does not once the loss is accepted, because
+resends can have replaced the rows. Without such a version, reads fail instead of omitting rows, the status names the object and a bucket without versioning, and
 [ingest and merges go on](lost-index-beside-surviving-parts.md) once the loss is accepted.
 
-**Test.** `TestDamagedObjectIsRepaired`, expected to fail.
+**Test.** `TestDamagedColdObjectIsRestoredFromTheVersionsOfItsBucket`. `TestDamagedObjectIsRepaired` has no versions, and is expected to fail.

@@ -168,6 +168,45 @@ func TestRecoveryRestartsAllGroupsFromOneOfThreeNodes(t *testing.T) {
 	c.waitForRowCount(lost[1], 2*recordCount)
 }
 
+func TestFencedNodesStateTheBatchesThatTheyHaveAcknowledgedSince(t *testing.T) {
+	c := startCluster(t, noFlushConfiguration, allRoles, allRoles, allRoles)
+	survivor, lost := c.nodes[2], c.nodes[:2]
+	c.writeLogs(survivor, recordCount, 0)
+	c.waitForRecords(survivor)
+	sendSignal := func(signal syscall.Signal, nodes ...*node) {
+		for _, member := range nodes {
+			member.SendSignal(signal)
+		}
+	}
+	sendSignal(syscall.SIGSTOP, lost...)
+	c.recoverWithout(survivor, lost...)
+	c.waitForRecords(survivor)
+	time.Sleep(2 * time.Second)
+	request := client.QueryRequest{Signal: client.Logs, Start: time.Now()}
+	request.End = request.Start.Add(time.Hour)
+	connection := survivor.connect()
+	waitForLoss := func(isExpected bool) {
+		c.waitForSuccess(func() error {
+			result, err := connection.Query(t.Context(), request)
+			if err != nil {
+				return err
+			}
+			if status, _ := result.GetCoverage(); (status == "lost") != isExpected {
+				return fmt.Errorf("coverage=%s, expected a loss: %t", status, isExpected)
+			}
+			return nil
+		})
+	}
+	waitForLoss(false)
+
+	survivor.Kill()
+	sendSignal(syscall.SIGCONT, lost...)
+	c.writeLogs(lost[0], 1, 0)
+	survivor.start()
+	c.waitUntil("the fenced node exits", func() bool { return !lost[0].IsRunning() })
+	waitForLoss(true)
+}
+
 func TestRecoveredShardResumesItsStreams(t *testing.T) {
 	testCases := []struct {
 		name             string

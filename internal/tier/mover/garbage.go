@@ -90,7 +90,8 @@ func (m *Mover) deleteGarbageObjects(ctx context.Context) error {
 	delay := max(restoreNoticeFactor*m.bucket.Client.GetRetryTimeout()-catalog.RecentEpochLifetime, 0)
 	return m.deleteGarbage(ctx, func(garbage catalog.Garbage) bool {
 		isBackedUp := m.options.WriteBackup == nil || int64(garbage.ObsoleteAt+delay) < m.backupLeaseTime.Load()
-		return garbage.Tier == model.Cold && garbage.Manifest == nil && isBackedUp && !isListedByAbsentMember(garbage) &&
+		return garbage.Tier == model.Cold && garbage.Manifest == nil && isBackedUp &&
+			!isListedByAbsentMember(garbage) &&
 			(m.options.IsObjectRetained == nil || !m.options.IsObjectRetained(garbage.Copy))
 	}, func(garbage catalog.Garbage) error {
 		return m.store.DeleteObject(ctx, garbage.Copy)

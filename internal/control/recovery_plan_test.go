@@ -1,0 +1,110 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	lossTime      = int64(1e18)
+	oldRecordTime = lossTime - int64(10*model.Day)
+	reportedTerm  = 7
+)
+
+var recoveryVoters = []model.Peer{{ID: 1}, {ID: 2}, {ID: 3}}
+
+func encodeSeal(cut uint64) []byte {
+	return catalog.EncodeCommand(catalog.Command{Seal: &catalog.SealCommand{
+		WallTime: lossTime, Elapsed: time.Second, Shards: []catalog.ShardReport{{
+			AppliedIndex: cut, OldestUnflushed: oldRecordTime, ReportedAt: lossTime, Leader: 2, Term: reportedTerm,
+			Voters: listPeerIDs(recoveryVoters),
+		}},
+	}})
+}
+
+// newRecoveryState returns a catalog of three nodes and one shard, whose cut is 10 and whose log has an old record.
+func newRecoveryState(t *testing.T) *catalog.State {
+	commands := []catalog.Command{{Initialize: &catalog.InitializeCommand{
+		Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: lossTime, ClusterVersion: model.MaxClusterVersion,
+	}}}
+	for _, peer := range recoveryVoters {
+		commands = append(commands, catalog.Command{RegisterNode: &catalog.Node{
+			Peer: peer, Name: peer.ID.String(), Roles: catalog.RoleHot, MaxVersion: model.MaxClusterVersion,
+		}})
+	}
+	commands = append(commands, catalog.Command{Place: &catalog.PlaceCommand{
+		DesiredNodes: map[model.ShardID][]model.NodeID{0: listPeerIDs(recoveryVoters)},
+	}})
+	state := catalog.NewState()
+	for _, command := range commands {
+		if result := state.Apply(state.GetIndex()+1, catalog.EncodeCommand(command)); result.Error != nil {
+			t.Fatal(result.Error)
+		}
+	}
+	state.Apply(state.GetIndex()+1, encodeSeal(10))
+	return state
+}
+
+func newInventory(state *catalog.State, id model.NodeID, shardLog consensus.ReplicaSummary) inventory {
+	shardLog.Voters = [2][]model.Peer{recoveryVoters, recoveryVoters}
+	catalogLog := consensus.ReplicaSummary{
+		LastTerm: 1, LastIndex: state.GetIndex() + 1, Voters: shardLog.Voters, IsRolledBack: shardLog.IsRolledBack,
+	}
+	return inventory{
+		Node: model.Peer{ID: id}, CatalogIndex: state.GetIndex(),
+		Replicas: map[consensus.GroupID]consensus.ReplicaSummary{CatalogGroup: catalogLog, GetShardGroup(0): shardLog},
+	}
+}
+
+// The survivor's log of the catalog ends with a seal of cut 20, which it has not applied.
+func TestRecoveryPreviewsTheGapThatItCommits(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		lastTerm, lastIndex uint64
+		expectedStart       int64
+	}{
+		"the log has the sealed entries":          {reportedTerm, 20, lossTime},
+		"the log lacks a sealed entry":            {reportedTerm, 19, oldRecordTime},
+		"the log has entries of a deposed leader": {reportedTerm - 1, 20, oldRecordTime},
+	} {
+		state := newRecoveryState(t)
+		survivor := newInventory(state, 1,
+			consensus.ReplicaSummary{CommitIndex: 15, LastTerm: testCase.lastTerm, LastIndex: testCase.lastIndex})
+		survivor.CatalogTail = [][]byte{encodeSeal(20)}
+		planner := recoveryPlanner{
+			state: state, lostNodes: []model.NodeID{2, 3}, inventories: map[model.NodeID]inventory{1: survivor},
+		}
+		plan, err := planner.buildPlan()
+		requireSuccess(t, err)
+		plan.command.WallTime, plan.command.IsCatalogRecovered = lossTime+int64(time.Minute), true
+		previewed := plan.state.PreviewRecovery(&plan.command).Losses
+
+		state.Apply(state.GetIndex()+1, survivor.CatalogTail[0])
+		state.Apply(state.GetIndex()+1, catalog.EncodeCommand(catalog.Command{Recover: &plan.command}))
+		committed := state.ListLosses(state.GetNewestEpoch(), "tenant")
+		expected := model.TimeRange{Start: testCase.expectedStart, End: plan.command.WallTime}
+		if len(previewed) != 1 || previewed[0].Times != expected || len(committed) != 1 || committed[0] != expected {
+			t.Errorf("%s: previewed=%v and committed=%v, expected %v", name, previewed, committed, expected)
+		}
+	}
+}
+
+func TestLostNodeBesideAnOldDiskNeedsARecovery(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		state := newRecoveryState(t)
+		log := consensus.ReplicaSummary{CommitIndex: 10, LastTerm: reportedTerm, LastIndex: 10}
+		inventories := map[model.NodeID]inventory{1: newInventory(state, 1, log)}
+		log.IsRolledBack = isRolledBack
+		inventories[2] = newInventory(state, 2, log)
+		planner := recoveryPlanner{state: state, lostNodes: []model.NodeID{3}, inventories: inventories}
+		plan, err := planner.buildPlan()
+		requireSuccess(t, err)
+		if losses := plan.state.PreviewRecovery(&plan.command).Losses; (plan.catalog != nil) != isRolledBack ||
+			(len(losses) > 0) != isRolledBack {
+			t.Errorf("is_rolled_back=%t: catalog=%+v, losses=%v", isRolledBack, plan.catalog, losses)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// The bucket keeps what a node cannot tell the members that it does not reach.
+
+const (
+	stampPrefixFormat       = "clusters/%016x/stamps/"
+	lateBatchesPrefixFormat = "clusters/%016x/late-batches/"
+	// A member that has answered no poll for stampInterval lacks this node's current stamp.
+	stampInterval = 2 * time.Second
+	// stampFetchTimeout bounds the delay that an outage of the bucket adds to the start after a reboot.
+	stampFetchTimeout       = 2 * time.Second
+	lateBatchesTimeout      = 5 * time.Second
+	lateBatchesPollInterval = 30 * time.Second
+)
+
+func (n *node) formatOwnKey(prefixFormat string, clusterID uint64) string {
+	return fmt.Sprintf(prefixFormat, clusterID) + n.transport.Self().ID.String()
+}
+
+// fetchOutsideStamp is consensus.Options.FetchOutsideStamp.
+func (n *node) fetchOutsideStamp() []byte {
+	clusterID := n.directory.identity.ClusterID
+	if n.objectMonitor.Client == nil || clusterID == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stampFetchTimeout)
+	defer cancel()
+	data, err := n.objectMonitor.Client.ReadSmallObject(ctx, n.formatOwnKey(stampPrefixFormat, clusterID))
+	if err != nil {
+		n.options.Logger.Warn("only the other nodes can verify that the data directory is current", "error", err)
+	}
+	return data
+}
+
+// saveOutsideStamps writes this node's stamp while some member does not witness it, and once after a rollback.
+func (n *node) saveOutsideStamps(ctx context.Context) error {
+	isOutdated := n.host.IsRolledBack()
+	for n.objectMonitor.Client != nil && admission.Sleep(ctx, stampInterval) == nil {
+		lacksWitness := slices.ContainsFunc(n.control.ListPeers(), func(peer model.Peer) bool {
+			return peer.ID != n.control.Self().ID && time.Since(n.host.GetOutgoingPollTime(peer.ID)) > stampInterval
+		})
+		data, clusterID := n.host.EncodeOutsideStamp(), n.control.State().GetCluster().ID
+		if (lacksWitness || isOutdated) && data != nil && clusterID != 0 && n.objectMonitor.GetFailure() == nil {
+			// The probe reports a failure of the bucket.
+			err := n.objectMonitor.Client.WriteSmallObject(ctx, n.formatOwnKey(stampPrefixFormat, clusterID), data)
+			isOutdated = isOutdated && err != nil
+		}
+	}
+	return nil
+}
+
+// reportLateBatches follows the end of the node's tasks with cause. A fenced node tells the survivors, directly or else
+// through the bucket, until when it has acknowledged batches.
+func (n *node) reportLateBatches(cause error) {
+	if !errors.Is(cause, consensus.ErrFenced) {
+		return
+	}
+	command := n.control.DescribeLateBatches()
+	ctx, cancel := context.WithTimeout(context.Background(), lateBatchesTimeout)
+	defer cancel()
+	if len(command.LastTimes) == 0 {
+		return
+	}
+	upload := make(chan error, 1)
+	go func() { upload <- n.uploadLateBatches(ctx, command) }()
+	isCommitted := n.control.SendLateBatches(ctx, command)
+	if isCommitted {
+		cancel()
+	}
+	if err := <-upload; err != nil && !isCommitted {
+		n.options.Logger.Error("the cluster does not know until when this node has acknowledged batches",
+			"last_times_by_tenant", command.LastTimes, "error", err)
+	}
+}
+
+func (n *node) uploadLateBatches(ctx context.Context, command catalog.LateBatchesCommand) error {
+	if n.objectMonitor.Client == nil {
+		return errors.New("no member has answered, and the node has no object_store.url")
+	}
+	key := n.formatOwnKey(lateBatchesPrefixFormat, n.control.State().GetCluster().ID)
+	return n.objectMonitor.Client.WriteSmallObject(ctx, key, wire.Marshal(command))
+}
+
+// collectLateBatches commits the objects of reportLateBatches on the catalog's leader.
+func (n *node) collectLateBatches(ctx context.Context) error {
+	for objects := n.objectMonitor.Client; objects != nil && admission.Sleep(ctx, lateBatchesPollInterval) == nil; {
+		state := n.control.State()
+		if !n.control.IsLeader() || state.GetClusterVersion() < model.Version060 || len(state.ListFencedNodes()) == 0 {
+			continue
+		}
+		var keys []string
+		err := objects.List(ctx, fmt.Sprintf(lateBatchesPrefixFormat, state.GetCluster().ID),
+			func(object objstore.Object) { keys = append(keys, object.Key) })
+		for _, key := range keys {
+			err = errors.Join(err, n.commitLateBatches(ctx, key))
+		}
+		if err != nil && ctx.Err() == nil {
+			n.options.Logger.Warn("cannot collect the reports of fenced nodes", "error", err)
+		}
+	}
+	return nil
+}
+
+func (n *node) commitLateBatches(ctx context.Context, key string) error {
+	data, err := n.objectMonitor.Client.ReadSmallObject(ctx, key)
+	if data == nil || err != nil {
+		return err
+	}
+	var command catalog.LateBatchesCommand
+	if err := wire.Unmarshal(data, &command); err != nil {
+		return fmt.Errorf("decode key=%s: %w", key, err)
+	}
+	if err := n.control.CommitLateBatches(ctx, command); err != nil {
+		return err
+	}
+	return n.objectMonitor.Client.Delete(ctx, key)
+}
