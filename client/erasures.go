@@ -47,6 +47,8 @@ type ErasurePreview struct {
 	ScannedBytes int64 `json:"scanned_bytes"`
 	LostParts    int64 `json:"lost_parts"` // They have no copy to scan.
 	Snapshots    int   `json:"snapshots"`  // That the erasure would wait for.
+	// UnmatchedRules has the index of each rule with a Value that no row has.
+	UnmatchedRules []int `json:"unmatched_rules,omitempty"`
 }
 
 // The values of Erasure.State. The first four are those of a running erasure, in order.
@@ -78,6 +80,8 @@ type Erasure struct {
 	ScannedParts      int64 `json:"scanned_parts"` // Each masked part is scanned once more.
 	ScannedBytes      int64 `json:"scanned_bytes"`
 	PendingBytes      int64 `json:"pending_bytes"` // Of the parts that the current state has yet to scan.
+	// UnmatchedRules has, at the end, the index of each rule with a Value that no stored record had.
+	UnmatchedRules []int `json:"unmatched_rules,omitempty"`
 }
 
 // IsRunning reports whether the erasure has not ended.

@@ -1388,6 +1388,7 @@ components:
         scanned_parts: {type: integer, format: int64}
         scanned_bytes: {type: integer, format: int64}
         lost_parts: {type: integer, format: int64}
+        unmatched_rules: {type: array, description: The index of each rule with a value that no stored record has had., items: {type: integer}}
     Erasure:
       type: object
       additionalProperties: false
@@ -1413,6 +1414,7 @@ components:
         scanned_parts: {type: integer, format: int64}
         scanned_bytes: {type: integer, format: int64}
         pending_bytes: {type: integer, format: int64}
+        unmatched_rules: {type: array, description: The index of each rule with a value that no stored record has had., items: {type: integer}}
     ErasureList:
       type: object
       additionalProperties: false

@@ -33,13 +33,17 @@ type Erasure struct {
 	ID       uint64
 	Selector Selector
 	// SealedRules is encrypted with a key that only the nodes have, and that they delete in a final phase.
-	SealedRules      []byte        `cbor:",omitempty"`
-	SealedValues     []SealedValue `cbor:",omitempty"` // Some that its attribute rules have masked. It only grows.
-	RevokesSnapshots bool          `cbor:",omitempty"`
+	SealedRules  []byte        `cbor:",omitempty"`
+	SealedValues []SealedValue `cbor:",omitempty"` // Some that its attribute rules have masked. It only grows.
+	// AttributeHashes has one for the key of each attribute rule. It outlasts the erasure only if that has ended after
+	// it has masked rows, and before it has masked the quotes of their values.
+	AttributeHashes  []uint64 `cbor:",omitempty"`
+	RevokesSnapshots bool     `cbor:",omitempty"`
 	Phase            ErasurePhase
 	Wait             string `cbor:",omitempty"` // What it waits for, as a sentence for the operator.
 	StartedAt        int64  // Unix nanoseconds.
 	EndedAt          int64  `cbor:",omitempty"`
+	RowsMaskedAt     int64  `cbor:",omitempty"` // The end of ErasingRows. It is zero before model.Version060.
 
 	// Step rises with each fence and each EndsStep, so that the command of an outdated coordinator fails.
 	Step uint32
@@ -56,6 +60,9 @@ type Erasure struct {
 	BarrierEpoch model.EpochNumber `cbor:",omitempty"`
 	// MaskedEpoch is set in DeletingCopies. A part that has ended later has no unmasked row.
 	MaskedEpoch model.EpochNumber `cbor:",omitempty"`
+	// DeletionIndex is the catalog index at which DeletingCopies has begun, from model.Version060 on. No log or backup
+	// may remain from before it, because those have the rule files that were replaced before any search.
+	DeletionIndex uint64 `cbor:",omitempty"`
 	// PartsDeletedAt and WritesEndedAt are the lease times at which the first two steps of DeletingCopies have ended: no such
 	// part has remained, and then no reservation from before that. A new coordinator thus waits for no later copies.
 	PartsDeletedAt, WritesEndedAt time.Duration `cbor:",omitempty"`
@@ -72,6 +79,11 @@ type ErasureCounts struct {
 	HasRuleFileMatches bool `cbor:",omitempty"`
 	// HasOmittedValues is true if a limit has kept a value out of SealedValues, so that documents can still quote it.
 	HasOmittedValues bool `cbor:",omitempty"`
+	// LacksEarlierValues is true if an earlier erasure with one of its AttributeHashes has ended early. The values that
+	// only its rows had can no longer be collected.
+	LacksEarlierValues bool `cbor:",omitempty"`
+	// UnmatchedRules has bit n while the rule with index n, which has a value, has matched no stored record.
+	UnmatchedRules uint64 `cbor:",omitempty"`
 }
 
 // ErasureScan is one pass over the parts in the order of their IDs. A merge gives its outputs higher IDs than its inputs,
@@ -82,6 +94,8 @@ type ErasureScan struct {
 	FencePart  model.PartID      `cbor:",omitempty"` // The first ID after the fence.
 	// LacksNodes is true if some node did not confirm that it masks new batches, so that another scan must follow.
 	LacksNodes bool `cbor:",omitempty"`
+	// HasNewValues is true if derived rows have added to SealedValues, so that another scan must mask their quotes.
+	HasNewValues bool `cbor:",omitempty"`
 	// The live parts and manifest files below these IDs have no unmasked row from before the fence, unless they are flushed.
 	NextPart, NextManifest model.PartID `cbor:",omitempty"`
 }
@@ -160,6 +174,7 @@ type MaskCommand struct {
 	ChangedRows      Selector      `cbor:",omitzero"`
 	SealedValues     []SealedValue `cbor:",omitempty"`
 	HasOmittedValues bool          `cbor:",omitempty"` // See redact.ValueCollector.
+	MatchedRules     uint64        `cbor:",omitempty"` // Some of Erasure.UnmatchedRules.
 }
 
 // ListErasures returns the erasures of all tenants, oldest first. The result is immutable.
@@ -187,6 +202,17 @@ func findErasure(erasures []Erasure, id uint64) (int, error) {
 	return index, nil
 }
 
+// GetErasureDeletionIndex returns the index from which the running erasures need a checkpoint, or zero.
+func (s *State) GetErasureDeletionIndex() (catalogIndex uint64) {
+	erasures := s.ListErasures()
+	for index := range erasures {
+		if erasures[index].Phase == DeletingCopies {
+			catalogIndex = max(catalogIndex, erasures[index].DeletionIndex)
+		}
+	}
+	return catalogIndex
+}
+
 // IsAwaitedByErasure reports whether the scan of an erasure waits for the merge of a flushed part.
 func (s *State) IsAwaitedByErasure(part *Part) bool {
 	return slices.ContainsFunc(s.ListErasures(), func(erasure Erasure) bool { return erasure.IsPending(part) })
@@ -201,6 +227,7 @@ func (c *contents) beginErasure(erasure Erasure) error {
 		return model.Errorf(model.CodeConflict, "erasure_count=%d are running, which is the limit; "+
 			"wait for one, or cancel one", runningCount)
 	}
+	erasure.LacksEarlierValues = slices.ContainsFunc(finished, erasure.sharesAttributeWith)
 	c.Erasures = append(slices.Clone(c.Erasures), erasure)
 	if len(c.Erasures) > maxErasureCount {
 		c.Erasures = slices.DeleteFunc(c.Erasures, func(other Erasure) bool { return other.ID == finished[0].ID })
@@ -258,6 +285,9 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 }
 
 func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
+	if phase >= ErasureComplete {
+		erasure.AttributeHashes = erasure.listUnfinishedAttributes()
+	}
 	erasure.Phase, erasure.Step, erasure.Scan, erasure.Wait = phase, erasure.Step+1, ErasureScan{}, ""
 	erasure.PartsDeletedAt, erasure.WritesEndedAt = 0, 0
 	if !erasure.IsRunning() {
@@ -273,6 +303,9 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 	}
 	switch erasure.Phase {
 	case ErasingRows:
+		if c.ClusterVersion >= model.Version060 {
+			erasure.RowsMaskedAt = c.getImportTime()
+		}
 		erasure.BarrierEpoch = max(erasure.BarrierEpoch, erasure.LastChangeEpoch)
 		for _, part := range c.parts.ended { // No scan has read a part that expired before it.
 			if !part.IsMerged && erasure.Selector.Matches(part) {
@@ -280,12 +313,19 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 			}
 		}
 	case ErasingDerived:
-		erasure.MaskedEpoch = c.getNextEpochNumber()
+		if erasure.MaskedEpoch = c.getNextEpochNumber(); c.ClusterVersion >= model.Version060 {
+			erasure.DeletionIndex = c.Index
+		}
+		erasure.LacksEarlierValues = erasure.LacksEarlierValues && c.hasDerivedRows(erasure)
 	case DeletingCopies:
 		if erasure.WritesEndedAt == 0 {
 			erasure.endDeletionStep(max(c.LeaseTime, 1))
 			return
 		}
+	}
+	if erasure.Scan.HasNewValues {
+		c.setErasurePhase(erasure, erasure.Phase)
+		return
 	}
 	if scan := erasure.Scan; scan.LacksNodes {
 		erasure.Step, erasure.Scan = erasure.Step+1, ErasureScan{LacksNodes: true, NextPart: scan.FencePart, NextManifest: scan.FencePart}
@@ -321,15 +361,18 @@ func (c *contents) maskPart(erasure *Erasure, command *MaskCommand) error {
 	input.EndEpoch = nextEpoch
 	c.parts.replace(&input)
 	c.addPart(output, Rewritten, nextEpoch)
-	erasure.MaskedParts++
+	erasure.MaskedParts, erasure.UnmatchedRules = erasure.MaskedParts+1, erasure.UnmatchedRules&^command.MatchedRules
 	if erasure.Phase == ErasingDerived {
 		erasure.MaskedDerivedRows += command.MaskedRows
+		if valueCount := len(erasure.SealedValues); c.ClusterVersion >= model.Version060 {
+			erasure.addSealedValues(command, c.ClusterVersion)
+			erasure.Scan.HasNewValues = erasure.Scan.HasNewValues || len(erasure.SealedValues) > valueCount
+		}
 		return nil
 	}
 	erasure.MaskedRows, erasure.ChangedRows = erasure.MaskedRows+command.MaskedRows, erasure.ChangedRows.Include(command.ChangedRows)
 	erasure.ChangedTimes, erasure.LastChangeEpoch = erasure.ChangedTimes.Union(input.Times), nextEpoch
-	erasure.HasOmittedValues = erasure.HasOmittedValues || command.HasOmittedValues
-	if erasure.addSealedValues(command.SealedValues); erasure.FirstChangeEpoch == 0 {
+	if erasure.addSealedValues(command, c.ClusterVersion); erasure.FirstChangeEpoch == 0 {
 		erasure.FirstChangeEpoch = nextEpoch
 	}
 	return nil
@@ -373,6 +416,7 @@ func (s *scalars) listInterruptedErasures() (erasures []Erasure) {
 		if erasure.IsRunning() || erasure.Phase == ErasureInterrupted {
 			erasures = append(erasures, Erasure{
 				ID: erasure.ID, Selector: erasure.Selector, Phase: ErasureInterrupted, StartedAt: erasure.StartedAt,
+				AttributeHashes: erasure.listUnfinishedAttributes(),
 			})
 		}
 	}

@@ -103,12 +103,20 @@ func TestMaskingChangesNoEpochAndNoRestorePoint(t *testing.T) {
 }
 
 func TestErasureRecordsThatTheValuesOfAllPartsExceedTheLimit(t *testing.T) {
-	var erasure Erasure
-	for index := range redact.MaxQuotedValueCount + 1 {
-		value := SealedValue{ID: [8]byte{byte(index), byte(index >> 8)}}
-		erasure.addSealedValues([]SealedValue{value, value})
-		if expected := index == redact.MaxQuotedValueCount; erasure.HasOmittedValues != expected {
-			t.Fatalf("HasOmittedValues=%t after value_count=%d, expected %t", erasure.HasOmittedValues, index+1, expected)
+	for version, limit := range map[model.ClusterVersion]int{model.Version050: 256,
+		model.Version060: redact.MaxQuotedValueCount} {
+		var values []SealedValue
+		for index := range limit + 1 {
+			values = append(values, SealedValue{ID: [8]byte{byte(index), byte(index >> 8)}})
+		}
+		var erasure Erasure
+		for _, valueCount := range []int{limit / 2, limit, limit, limit + 1} {
+			erasure.addSealedValues(&MaskCommand{SealedValues: values[:valueCount]}, version)
+			if expected := valueCount > limit; erasure.HasOmittedValues != expected ||
+				len(erasure.SealedValues) != min(valueCount, limit) {
+				t.Fatalf("version=%d has HasOmittedValues=%t and %d values after value_count=%d, expected %t",
+					version, erasure.HasOmittedValues, len(erasure.SealedValues), valueCount, expected)
+			}
 		}
 	}
 }
@@ -238,5 +246,45 @@ func TestDeletionKeepsItsTimesForTheNextCoordinator(t *testing.T) {
 	}
 	if f.updateErasure(ErasureCommand{EndsStep: true}); f.getErasure().Phase != ErasureComplete {
 		t.Errorf("phase=%d, expected %d", f.getErasure().Phase, ErasureComplete)
+	}
+}
+
+func TestErasureKnowsThatACanceledOneHasDroppedTheValuesOfItsAttribute(t *testing.T) {
+	for _, testCase := range []struct {
+		hasValues, isComplete bool
+		attributeHash         uint64
+		expected              bool
+	}{{true, false, 1, true}, {true, false, 2, false}, {false, false, 1, false}, {true, true, 1, false}} {
+		f := newFixture(t)
+		part, selector := f.addMergedPart(), Selector{Tenant: testTenant, Times: model.AllTime}
+		f.mustApply(Command{Erasure: &ErasureCommand{Begin: &Erasure{ID: testErasureID, Selector: selector,
+			AttributeHashes: []uint64{1}}}})
+		if testCase.hasValues {
+			f.updateErasure(ErasureCommand{Mask: &MaskCommand{Input: part.ID, Output: f.reservePart(1, model.Hot),
+				SealedValues: []SealedValue{{}}}})
+		}
+		for f.getErasure().IsRunning() {
+			f.updateErasure(ErasureCommand{EndsStep: testCase.isComplete, Cancels: !testCase.isComplete})
+		}
+		next := Erasure{ID: testErasureID + 1, Selector: selector, AttributeHashes: []uint64{testCase.attributeHash}}
+		f.mustApply(Command{Erasure: &ErasureCommand{Begin: &next}})
+		if next, _ = f.state.GetErasure(next.ID); next.LacksEarlierValues != testCase.expected {
+			t.Errorf("case=%+v has LacksEarlierValues=%t", testCase, next.LacksEarlierValues)
+		}
+	}
+}
+
+func TestDerivedRowsAreScannedAgainForTheValuesThatOnlyTheyHave(t *testing.T) {
+	f := newFixture(t)
+	f.beginErasure()
+	f.updateErasure(ErasureCommand{EndsStep: true})
+	f.updateErasure(ErasureCommand{EndsStep: true})
+	for _, expectedPhase := range []ErasurePhase{ErasingDerived, DeletingCopies} {
+		command := MaskCommand{Input: f.addMergedPart().ID, Output: f.reservePart(1, model.Hot),
+			SealedValues: []SealedValue{{}}}
+		f.updateErasure(ErasureCommand{Mask: &command})
+		if f.updateErasure(ErasureCommand{EndsStep: true}); f.getErasure().Phase != expectedPhase {
+			t.Fatalf("erasure=%+v, expected phase=%d", f.getErasure(), expectedPhase)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -68,18 +69,58 @@ type SealedValue struct {
 	Text      []byte
 }
 
-// addSealedValues keeps redact.MaxQuotedValueCount distinct values of each rule, and four times as many in all.
-func (e *Erasure) addSealedValues(values []SealedValue) {
-	counts, isKnown := map[int]int{}, map[[8]byte]bool{}
-	values, e.SealedValues = slices.Concat(e.SealedValues, values), nil
+// addSealedValues keeps distinct values up to the limits of package redact. Release 0.5.0 had lower ones.
+func (e *Erasure) addSealedValues(command *MaskCommand, version model.ClusterVersion) {
+	const encryptionBytes = 28 // The nonce and the tag.
+	maxRuleValueCount, maxValueCount, maxBytes := redact.MaxQuotedValueCount, redact.MaxQuotedValueCount,
+		redact.MaxQuotedTotalBytes
+	if version < model.Version060 {
+		maxRuleValueCount, maxValueCount, maxBytes = 256, 1024, math.MaxInt
+	}
+	if e.HasOmittedValues = e.HasOmittedValues || command.HasOmittedValues; len(command.SealedValues) == 0 {
+		return
+	}
+	counts, isKnown, sizeBytes := map[int]int{}, map[[8]byte]bool{}, 0
+	values := slices.Concat(e.SealedValues, command.SealedValues)
+	e.SealedValues = values[:0]
 	for _, value := range values {
-		switch {
+		switch valueBytes := len(value.Text) - encryptionBytes; {
 		case isKnown[value.ID]:
-		case counts[value.RuleIndex] == redact.MaxQuotedValueCount || len(isKnown) == 4*redact.MaxQuotedValueCount:
+		case counts[value.RuleIndex] == maxRuleValueCount || len(isKnown) == maxValueCount ||
+			valueBytes > maxBytes-max(sizeBytes, 0):
 			e.HasOmittedValues = true
 		default:
 			counts[value.RuleIndex]++
-			isKnown[value.ID], e.SealedValues = true, append(e.SealedValues, value)
+			isKnown[value.ID], e.SealedValues, sizeBytes = true, append(e.SealedValues, value), sizeBytes+valueBytes
 		}
 	}
+}
+
+// listUnfinishedAttributes returns the AttributeHashes that e keeps if it ends now.
+func (e *Erasure) listUnfinishedAttributes() []uint64 {
+	if e.IsRunning() && (e.Phase == DeletingCopies || len(e.SealedValues) == 0 && !e.HasOmittedValues) {
+		return nil
+	}
+	return e.AttributeHashes
+}
+
+// hasDerivedRows reports whether anything is stored that could quote a value of erasure.
+func (c *contents) hasDerivedRows(erasure *Erasure) bool {
+	for _, part := range c.parts.byID.Scan {
+		if erasure.HasDerivedRows(part) {
+			return true
+		}
+	}
+	return false
+}
+
+// sharesAttributeWith reports whether e and other can select the same attribute of a row.
+func (e *Erasure) sharesAttributeWith(other Erasure) bool {
+	own, selector := &e.Selector, &other.Selector
+	return own.Tenant == selector.Tenant && own.Times.Overlaps(selector.Times) &&
+		(len(own.Signals) == 0 || slices.ContainsFunc(own.Signals, selector.HasSignal)) &&
+		(len(own.Services) == 0 || slices.ContainsFunc(own.Services, selector.HasService)) &&
+		slices.ContainsFunc(e.AttributeHashes, func(hash uint64) bool {
+			return slices.Contains(other.AttributeHashes, hash)
+		})
 }

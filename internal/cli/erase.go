@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/textform"
 )
 
@@ -28,6 +30,7 @@ type eraseFlags struct {
 	patterns, attributes         []string
 	needsLuhn, findsCards        bool
 	isDryRun, returnsImmediately bool
+	lineNumbers                  map[int]int // In valueFile, by the index of the rule.
 }
 
 func (f *eraseFlags) register(command *cobra.Command) {
@@ -62,8 +65,12 @@ func (f *eraseFlags) buildRequest(standardInput io.Reader) (client.ErasureReques
 		request.Rules = append(request.Rules, client.ErasureRule{Attribute: strings.TrimSpace(key)})
 	}
 	values, err := readValues(f.valueFile, standardInput)
-	for _, value := range values {
-		request.Rules = append(request.Rules, client.ErasureRule{Value: value})
+	f.lineNumbers = map[int]int{}
+	for index, value := range values {
+		if value != "" {
+			f.lineNumbers[len(request.Rules)] = index + 1
+			request.Rules = append(request.Rules, client.ErasureRule{Value: value})
+		}
 	}
 	if err == nil && len(request.Rules) == 0 {
 		err = errors.New("give --values-file, --cards, --pattern or --attribute")
@@ -71,7 +78,7 @@ func (f *eraseFlags) buildRequest(standardInput io.Reader) (client.ErasureReques
 	return request, err
 }
 
-// readValues returns the lines of a file that are not blank, or nil for an empty path.
+// readValues returns the value of each line of a file, which is empty for a blank one, or nil for an empty path.
 func readValues(path string, input io.Reader) (values []string, _ error) {
 	if path == "" {
 		return nil, nil
@@ -92,12 +99,14 @@ func readValues(path string, input io.Reader) (values []string, _ error) {
 	if len(data) > maxValueFileBytes || strings.ContainsRune(text, 0) || strings.ToValidUTF8(text, "") != text {
 		return nil, fmt.Errorf("--values-file is not UTF-8 text of at most limit_bytes=%d", maxValueFileBytes)
 	}
-	for line := range strings.FieldsFuncSeq(text, func(character rune) bool { return character == '\n' || character == '\r' }) {
-		if value := strings.TrimSpace(line); value != "" {
-			values = append(values, value)
+	for line := range strings.SplitSeq(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
+		value := redact.TrimValue(line)
+		if fields, err := csv.NewReader(strings.NewReader(value)).Read(); err == nil && len(fields) == 1 {
+			value = redact.TrimValue(fields[0]) // A spreadsheet quotes a value that has a comma.
 		}
+		values = append(values, value)
 	}
-	if len(values) == 0 {
+	if strings.Join(values, "") == "" {
 		return nil, errors.New("--values-file has no value")
 	}
 	return values, nil
@@ -120,13 +129,16 @@ func newEraseCommand(flags *connectionFlags) *cobra.Command {
 			}
 			if options.isDryRun {
 				preview, err := connection.PreviewErasure(command.Context(), request)
-				return flags.printResult(command, preview, err, func() { printErasurePreview(command.OutOrStdout(), preview) })
+				return flags.printResult(command, preview, err, func() {
+					printErasurePreview(command.OutOrStdout(), preview)
+					printUnmatchedRules(command.OutOrStdout(), preview.UnmatchedRules, options.lineNumbers)
+				})
 			}
 			erasure, err := connection.StartErasure(command.Context(), request)
 			if err != nil || options.returnsImmediately {
-				return flags.printErasure(command, erasure, err)
+				return flags.printErasure(command, erasure, nil, err)
 			}
-			return flags.waitForErasure(command, connection, erasure)
+			return flags.waitForErasure(command, connection, erasure, options.lineNumbers)
 		}),
 	}
 	options.register(command)
@@ -148,7 +160,7 @@ func newErasureUpdateCommand(
 		Use: name + " ID", Short: summary, Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
 			erasure, err := update(connection, command.Context(), arguments[0])
-			return flags.printErasure(command, erasure, err)
+			return flags.printErasure(command, erasure, nil, err)
 		}),
 	}
 }
@@ -160,9 +172,9 @@ func newErasureStatusCommand(flags *connectionFlags) *cobra.Command {
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
 			erasure, err := connection.GetErasure(command.Context(), arguments[0])
 			if err != nil || !waits {
-				return flags.printErasure(command, erasure, err)
+				return flags.printErasure(command, erasure, nil, err)
 			}
-			return flags.waitForErasure(command, connection, erasure)
+			return flags.waitForErasure(command, connection, erasure, nil)
 		}),
 	}
 	command.Flags().BoolVar(&waits, "wait", false, "return once it has ended, and fail unless it is complete")
@@ -189,7 +201,9 @@ func newErasureListCommand(flags *connectionFlags) *cobra.Command {
 }
 
 // waitForErasure prints each change of the progress to standard error. It outlasts an outage of the cluster.
-func (f *connectionFlags) waitForErasure(command *cobra.Command, connection *client.Client, erasure client.Erasure) error {
+func (f *connectionFlags) waitForErasure(
+	command *cobra.Command, connection *client.Client, erasure client.Erasure, lineNumbers map[int]int,
+) error {
 	for line, printedLine := describeErasure(erasure), ""; erasure.IsRunning(); {
 		if line != printedLine {
 			command.PrintErrln(line)
@@ -209,7 +223,8 @@ func (f *connectionFlags) waitForErasure(command *cobra.Command, connection *cli
 			erasure, line = current, describeErasure(current)
 		}
 	}
-	if err := f.printErasure(command, erasure, nil); err != nil || erasure.State == client.ErasureComplete {
+	if err := f.printErasure(command, erasure, lineNumbers, nil); err != nil ||
+		erasure.State == client.ErasureComplete {
 		return err
 	}
 	return fmt.Errorf("erasure %s has ended with state=%s", erasure.ID, erasure.State)
@@ -227,12 +242,15 @@ func describeErasure(erasure client.Erasure) string {
 	return line + "."
 }
 
-func (f *connectionFlags) printErasure(command *cobra.Command, erasure client.Erasure, err error) error {
+func (f *connectionFlags) printErasure(
+	command *cobra.Command, erasure client.Erasure, lineNumbers map[int]int, err error,
+) error {
 	return f.printResult(command, erasure, err, func() {
 		command.Println(describeErasure(erasure))
 		for _, text := range erasure.Remaining {
 			command.Printf("Not erased: %s.\n", text)
 		}
+		printUnmatchedRules(command.OutOrStdout(), erasure.UnmatchedRules, lineNumbers)
 		switch erasure.State {
 		case client.ErasureComplete, client.ErasureIncomplete:
 			if erasure.MaskedRows == 0 {
@@ -244,6 +262,17 @@ func (f *connectionFlags) printErasure(command *cobra.Command, erasure client.Er
 			command.Println("The values can still be stored. To remove them, start a new erasure.")
 		}
 	})
+}
+
+// printUnmatchedRules names each rule by its line, if lineNumbers has that, and never by its value.
+func printUnmatchedRules(output io.Writer, ruleIndexes []int, lineNumbers map[int]int) {
+	for _, index := range ruleIndexes {
+		name := fmt.Sprintf("The value of rules[%d]", index)
+		if lineNumber, exists := lineNumbers[index]; exists {
+			name = fmt.Sprintf("Line %d of --values-file", lineNumber)
+		}
+		fmt.Fprintf(output, "%s matches no stored record. If that is unexpected, check its spelling.\n", name)
+	}
 }
 
 // printInterruptedErasures follows a restore.

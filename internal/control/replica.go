@@ -50,7 +50,7 @@ func (c *catalogAccess) NewStateMachine(group *consensus.Group) consensus.StateM
 func (r *replica) Apply(index, _ uint64, data []byte, _ any) any {
 	result := r.state.Apply(index, data)
 	r.appendToFeed(index, slices.Clone(data))
-	if index-r.checkpointIndex >= checkpointInterval {
+	if index-r.checkpointIndex >= checkpointInterval || r.checkpointIndex < r.state.GetErasureDeletionIndex() {
 		r.checkpointIndex = index
 		checkpoint := r.state.CreateCheckpoint()
 		r.tasks.Go(func() { r.group.Compact(index, checkpoint.Encode()) })

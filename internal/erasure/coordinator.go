@@ -19,7 +19,7 @@ const (
 	nodeStepTimeout = 5 * time.Minute
 	maxWaitBytes    = 1000
 	// staleReservationAge is the age at which a write is taken for that of a node that has failed. If it is not, its job
-	// fails and is repeated.
+	// fails and is repeated. No write with a replaced value is in flight by then.
 	staleReservationAge = 2 * time.Minute
 )
 
@@ -148,7 +148,11 @@ func (s *step) checkSnapshots() error {
 // checkDeletion follows each copy from its part, or from its reservation, through the garbage list.
 func (s *step) checkDeletion(ctx context.Context) error {
 	if s.erasure.PartsDeletedAt == 0 {
-		return s.checkReplacedParts()
+		// A node of an earlier release would take the step for the last one.
+		if err := s.checkReplacedParts(); err != nil || s.state.GetClusterVersion() < model.Version060 {
+			return err
+		}
+		return s.runRemainingNodeSteps(ctx, callTimeout)
 	}
 	if s.erasure.WritesEndedAt == 0 {
 		return s.checkWrites(ctx)
@@ -163,7 +167,7 @@ func (s *step) checkDeletion(ctx context.Context) error {
 		return err
 	}
 	if time.Since(s.bucketPurgedAt) >= maxRetryDelay { // It lists the whole bucket.
-		s.bucketError = s.options.PurgeBucket(ctx)
+		s.bucketError = s.options.PurgeBucket(ctx, s.erasure.DeletionIndex)
 		s.bucketPurgedAt = time.Now()
 	}
 	return s.bucketError

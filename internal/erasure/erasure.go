@@ -65,10 +65,12 @@ type Options struct {
 	EraseDerived func(context.Context, catalog.Erasure, *redact.Masker) error
 	// MaskInternalRows is redact.Masker.MaskBlock for a tenant that passes catalog.Erasure.IsDerivedTenant.
 	MaskInternalRows func(*catalog.Erasure, *redact.Masker, *block.Block) (_ *block.Block, changedRowCount int, _ error)
-	// PurgeNode deletes what the catalog does not list on this node, and the entries of each shard's log up to cuts.
-	PurgeNode func(ctx context.Context, cuts model.Cuts) error
-	// PurgeBucket deletes the objects that the catalog does not list. It is the last step.
-	PurgeBucket func(context.Context) error
+	// PurgeNode deletes what the catalog does not list on this node, the entries of each shard's log up to cuts, and
+	// those of the catalog's log up to catalogIndex.
+	PurgeNode func(ctx context.Context, cuts model.Cuts, catalogIndex uint64) error
+	// PurgeBucket deletes the objects that the catalog does not list, and the backups from before catalogIndex. It is
+	// the last step.
+	PurgeBucket func(ctx context.Context, catalogIndex uint64) error
 	Logger      *slog.Logger
 }
 
@@ -136,10 +138,20 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 	if err != nil {
 		return catalog.Erasure{}, keyRecord{}, err
 	}
-	return catalog.Erasure{
+	erasure := catalog.Erasure{
 		ID: record.ID, Selector: selector, SealedRules: sealRules(request.Rules, record.Key),
 		RevokesSnapshots: request.RevokesSnapshots, StartedAt: s.state.GetNewestEpoch().SealedAt,
-	}, record, nil
+	}
+	for index, rule := range request.Rules {
+		switch {
+		case s.state.GetClusterVersion() < model.Version060:
+		case rule.Value != "":
+			erasure.UnmatchedRules |= 1 << index
+		case rule.Attribute != "":
+			erasure.AttributeHashes = append(erasure.AttributeHashes, redact.HashKey(rule.Attribute))
+		}
+	}
+	return erasure, record, s.checkDividedSeries(ctx, erasure, record.Key)
 }
 
 // Start begins an erasure, and returns its ID. The nodes that are up then mask the batches that they receive.

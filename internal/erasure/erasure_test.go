@@ -73,3 +73,18 @@ func TestRulesNeedTheKeyWhichSurvivesARestart(t *testing.T) {
 		t.Error("the torn file has not been deleted")
 	}
 }
+
+func TestValueThatDoesNotDecryptStopsTheErasure(t *testing.T) {
+	key := redact.NewKey()
+	erasure := &catalog.Erasure{
+		SealedRules:  sealRules([]redact.Rule{{Attribute: "user"}}, key),
+		SealedValues: sealValues([]redact.AttributeValue{{Text: "asha"}}, nil, key),
+	}
+	if masker, err := openMasker(erasure, key); err != nil || masker.MaskProse("asha") != redact.Mask {
+		t.Errorf("error=%v, expected a masker of the value", err)
+	}
+	erasure.SealedValues[0].Text[0] ^= 1
+	if _, err := openMasker(erasure, key); !model.HasCode(err, model.CodeCorrupt) {
+		t.Errorf("error=%v, expected code=%s", err, model.CodeCorrupt)
+	}
+}

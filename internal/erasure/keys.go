@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -8,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -67,11 +69,21 @@ func openMasker(erasure *catalog.Erasure, key []byte) (*redact.Masker, error) {
 		return nil, model.Errorf(model.CodeCorrupt, "the key of erasure id=%016x does not decrypt its rules", erasure.ID)
 	}
 	masker, err := redact.Compile(rules, deriveKey(key, "masks"))
-	if masker.HasAttributeRule() {
-		masker = masker.WithQuotedValues(openValues(erasure.SealedValues, key))
+	if err != nil {
+		return nil, err
+	}
+	values, err := openValues(erasure.SealedValues, key)
+	if err != nil {
+		return nil, model.Errorf(model.CodeCorrupt, "the key of erasure id=%016x does not decrypt its values",
+			erasure.ID)
 	}
 	selector := &erasure.Selector
-	return masker.WithScope(redact.Scope{Signals: selector.Signals, Services: selector.Services, Times: selector.Times}), err
+	scope := redact.Scope{Signals: selector.Signals, Services: selector.Services, Times: selector.Times}
+	// A result from before the end of the scan is masked with the other derived rows.
+	if erasure.Phase > catalog.ErasingRows && erasure.MaskedRows > 0 {
+		scope.UnmaskedUntil, scope.HasAllValues = cmp.Or(erasure.RowsMaskedAt, math.MaxInt64), !erasure.HasOmittedValues
+	}
+	return masker.WithQuotedValues(values).WithScope(scope), nil
 }
 
 type keyEntry struct {
@@ -155,34 +167,37 @@ func (k *keyStore) removeUnused(state *catalog.State) error {
 }
 
 type loadedMasker struct {
-	masker     *redact.Masker
-	valueCount int // See countQuotedValues.
+	masker   *redact.Masker
+	revision int // See getMaskerRevision.
 }
 
-// countQuotedValues is zero while the values still grow, because only the later phases need them.
-func countQuotedValues(erasure *catalog.Erasure) int {
+// getMaskerRevision is zero while the rows are masked, because only the later phases need their values.
+func getMaskerRevision(erasure *catalog.Erasure) int {
 	if erasure.Phase == catalog.ErasingRows {
 		return 0
 	}
-	return len(erasure.SealedValues)
+	return 1 + len(erasure.SealedValues)
 }
 
 // getMasker returns the Masker of a running erasure, with its scope. It fetches a key that this node lacks.
 func (s *Service) getMasker(ctx context.Context, erasure *catalog.Erasure) (*redact.Masker, error) {
-	valueCount := countQuotedValues(erasure)
-	if loaded, exists := s.keys.maskers.Load(erasure.ID); exists && loaded.(loadedMasker).valueCount >= valueCount {
-		return loaded.(loadedMasker).masker, nil
+	revision, tenantRules := getMaskerRevision(erasure), s.state.GetMasker(erasure.Selector.Tenant)
+	if loaded, exists := s.keys.maskers.Load(erasure.ID); exists && loaded.(loadedMasker).revision >= revision {
+		return loaded.(loadedMasker).masker.WithTenantRules(tenantRules), nil
 	}
-	masker, err, _ := s.keys.loads.Do(fmt.Sprint(erasure.ID, valueCount), func() (any, error) {
+	masker, err, _ := s.keys.loads.Do(fmt.Sprint(erasure.ID, revision), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 		defer cancel()
 		masker, err := s.loadMasker(ctx, erasure)
 		if err == nil {
-			s.keys.maskers.Store(erasure.ID, loadedMasker{masker, valueCount})
+			s.keys.maskers.Store(erasure.ID, loadedMasker{masker, revision})
 		}
 		return masker, err
 	})
-	return masker.(*redact.Masker), err
+	if err != nil {
+		return nil, err
+	}
+	return masker.(*redact.Masker).WithTenantRules(tenantRules), nil
 }
 
 func (s *Service) loadMasker(ctx context.Context, erasure *catalog.Erasure) (*redact.Masker, error) {

@@ -80,14 +80,18 @@ func (s *Service) runNodeStep(ctx context.Context, step nodeStep) (_ struct{}, e
 	if err := s.options.Catalog.WaitForIndex(ctx, step.CatalogIndex); err != nil {
 		return struct{}{}, err
 	}
+	if step.Erasure.Phase == catalog.DeletingCopies && step.Erasure.PartsDeletedAt == 0 {
+		return struct{}{}, s.options.Store.CheckStaleRewrites()
+	}
 	masker, err := s.getMasker(ctx, &step.Erasure)
-	switch phase := step.Erasure.Phase; {
-	case err != nil:
-	case phase == catalog.ErasingRows:
+	phase := step.Erasure.Phase
+	// A fence follows. Earlier writes can lack the rules or the values.
+	if err == nil && phase != catalog.DeletingCopies {
 		s.batches.drain()
-	default:
+	}
+	if err == nil && phase != catalog.ErasingRows {
 		if err = s.options.EraseDerived(ctx, step.Erasure, masker); err == nil && phase == catalog.DeletingCopies {
-			err = s.options.PurgeNode(ctx, step.FlushedCuts)
+			err = s.options.PurgeNode(ctx, step.FlushedCuts, step.Erasure.DeletionIndex)
 		}
 		if err == nil && phase == catalog.DeletingCopies {
 			err = s.reportSenderNames(ctx, &step.Erasure, masker)

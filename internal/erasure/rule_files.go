@@ -23,7 +23,7 @@ func (s *step) reportRuleFiles(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("the replacement of rule file name=%q: %w", file.Name, err)
 		}
-		if text := file.Name + "\n" + string(content); masker.MaskProse(text) != text {
+		if text := file.Name + "\n" + string(content); masker.MaskNote(text) != text {
 			return s.commit(ctx, catalog.ErasureCommand{Progress: &catalog.ErasureProgress{HasRuleFileMatches: true}})
 		}
 	}

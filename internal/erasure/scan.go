@@ -43,6 +43,9 @@ func (s *scanState) recordResult(entry *catalog.Part, err error) {
 		return
 	}
 	delay := min(max(2*s.failures[entry.ID].delay, retryInterval), maxRetryDelay)
+	if entry.GetTier() == model.Cold {
+		err = fmt.Errorf("%w; if its object is damaged, restore it, or delete it and accept missing objects", err)
+	}
 	s.failures[entry.ID] = scanFailure{fmt.Errorf("part=%d: %w", entry.ID, err), delay, time.Now().Add(delay)}
 }
 
@@ -101,6 +104,7 @@ func (p *scanPass) commitProgress(ctx context.Context) error {
 }
 
 func (p *scanPass) maskParts(ctx context.Context, parts []*catalog.Part) error {
+	p.findLostParts(ctx, parts)
 	return admission.ForEach(ctx, len(parts), p.countSlots(), func(ctx context.Context, index int) error {
 		var result scanResult
 		var err error
@@ -124,16 +128,24 @@ func (p *scanPass) maskParts(ctx context.Context, parts []*catalog.Part) error {
 
 // scanManifest returns the entries of a manifest file to the catalog if one of its parts has a row to mask.
 func (s *step) scanManifest(ctx context.Context, manifest *catalog.Part, progress *catalog.ErasureProgress) error {
+	if s.findLostParts(ctx, []*catalog.Part{manifest}); s.options.Store.Bucket.IsKnownLost(manifest) {
+		progress.LostParts++
+		return nil
+	}
 	parts, err := s.options.Store.ListManifestParts(ctx, manifest)
 	if err != nil {
 		return err
 	}
-	var mutex sync.Mutex
-	err = admission.ForEach(ctx, len(parts), s.countSlots(), func(ctx context.Context, index int) error {
-		if s.erasure.Phase == catalog.ErasingRows && !s.erasure.Selector.Matches(&parts[index]) {
-			return nil
+	var selectedParts []*catalog.Part
+	for index := range parts {
+		if s.erasure.Phase != catalog.ErasingRows || s.erasure.Selector.Matches(&parts[index]) {
+			selectedParts = append(selectedParts, &parts[index])
 		}
-		result, err := s.dispatchScanTask(ctx, scanTask{Erasure: s.erasure, Part: &parts[index]})
+	}
+	s.findLostParts(ctx, selectedParts)
+	var mutex sync.Mutex
+	err = admission.ForEach(ctx, len(selectedParts), s.countSlots(), func(ctx context.Context, index int) error {
+		result, err := s.dispatchScanTask(ctx, scanTask{Erasure: s.erasure, Part: selectedParts[index]})
 		if err == nil && result.countMatchedRows() > 0 {
 			return errMatchFound
 		}
@@ -146,63 +158,4 @@ func (s *step) scanManifest(ctx context.Context, manifest *catalog.Part, progres
 		return s.commit(ctx, catalog.ErasureCommand{Unarchive: &catalog.ArchiveCommand{Inputs: parts, Manifest: *manifest}})
 	}
 	return err
-}
-
-// Preview is the result of a dry run.
-type Preview struct {
-	MatchedRows  [model.SignalCount]int64
-	MatchedParts int64
-	MatchedTimes model.TimeRange // Of the blocks with a match.
-	// IdentityRows have a match in a name that identifies their sender. See redact.RowCounts.
-	IdentityRows                          int64
-	ScannedParts, ScannedBytes, LostParts int64
-	Snapshots                             int // That the erasure would wait for.
-}
-
-// CountMatches counts the acknowledged rows that request would change. It stores nothing of request.
-func (s *Service) CountMatches(ctx context.Context, request Request) (preview Preview, _ error) {
-	erasure, record, err := s.prepare(ctx, request)
-	if err != nil {
-		return preview, err
-	}
-	plan, err := s.planAllRows(ctx, erasure.Selector)
-	if err != nil {
-		return preview, err
-	}
-	defer s.options.Catalog.HoldLayout(plan.Layout)()
-	var mutex sync.Mutex
-	var progress catalog.ErasureProgress
-	err = admission.ForEach(ctx, len(plan.Parts), s.countSlots(), func(ctx context.Context, index int) error {
-		result, err := s.dispatchScanTask(ctx, scanTask{Erasure: erasure, Key: record.Key, Part: plan.Parts[index].Part})
-		mutex.Lock()
-		defer mutex.Unlock()
-		result.addTo(&progress)
-		for signal, rowCount := range result.MatchedRows {
-			preview.MatchedRows[signal] += rowCount
-		}
-		preview.MatchedParts += min(result.countMatchedRows(), 1)
-		preview.MatchedTimes = preview.MatchedTimes.Union(result.MatchedTimes.Intersect(erasure.Selector.Times))
-		preview.IdentityRows += result.IdentityRows
-		return err
-	})
-	preview.ScannedParts, preview.ScannedBytes, preview.LostParts = progress.ScannedParts, progress.ScannedBytes, progress.LostParts
-	if preview.MatchedParts > 0 {
-		preview.Snapshots = s.state.DescribeOlderReads(erasure.Selector.Tenant, s.state.GetNewestEpoch().Number+1).PinCount
-	}
-	return preview, err
-}
-
-// planAllRows returns a plan whose parts have every selected row that was acknowledged before the call.
-func (s *Service) planAllRows(ctx context.Context, selector catalog.Selector) (catalog.Plan, error) {
-	if err := s.options.Shards.FlushAll(ctx); err != nil {
-		return catalog.Plan{}, err
-	}
-	for flushEpoch := s.state.GetNewestEpoch(); s.state.GetNewestEpoch() == flushEpoch; {
-		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err := s.options.Catalog.WaitForIndex(waitContext, s.state.GetIndex()+1)
-		if cancel(); err != nil {
-			return catalog.Plan{}, err
-		}
-	}
-	return s.options.Catalog.BuildPlan(ctx, s.state.GetNewestEpoch(), selector)
 }

@@ -28,6 +28,8 @@ type scanTask struct {
 	Key      []byte `cbor:",omitempty"` // Only in a dry run, whose key no node stores.
 	Part     *catalog.Part
 	Rewrites bool // If there are any, it also commits the masked part.
+	// DividingTimes, if set, makes it return only SeriesSides, as checkDividedSeries needs them.
+	DividingTimes *model.TimeRange `cbor:",omitempty"`
 }
 
 type scanResult struct {
@@ -35,7 +37,9 @@ type scanResult struct {
 	MatchedTimes model.TimeRange
 	IdentityRows int64
 	ScannedBytes int64
-	IsLost       bool // The part has no copy.
+	IsLost       bool             // The part has no copy.
+	MatchedRules uint64           `cbor:",omitempty"`
+	SeriesSides  map[uint64]uint8 `cbor:",omitempty"` // By the hash of a series.
 }
 
 func (r *scanResult) countMatchedRows() (rowCount int64) {
@@ -78,6 +82,9 @@ type partScan struct {
 }
 
 func (s *Service) runScanTask(ctx context.Context, task scanTask) (_ scanResult, err error) {
+	if task.Rewrites {
+		defer s.options.Store.TrackRewrite(task.Part)()
+	}
 	scan := &partScan{Service: s, scanTask: task}
 	if task.Key != nil {
 		scan.masker, err = openMasker(&task.Erasure, task.Key)
@@ -94,12 +101,15 @@ func (s *partScan) run(ctx context.Context) error {
 	if err := s.openPart(ctx); err != nil {
 		return err
 	}
+	if s.DividingTimes != nil {
+		return admission.Run(ctx, s.listSeriesSides)
+	}
 	var file *part.File
 	err := admission.Run(ctx, func(ctx context.Context) (err error) {
 		file, err = s.reader.ReplaceBlocks(ctx, func(blockIndex int) (*block.Block, error) { return s.maskBlock(ctx, blockIndex) })
 		return err
 	})
-	if err != nil || file == nil {
+	if s.result.MatchedRules = s.values.MatchedRules; err != nil || file == nil {
 		return err
 	}
 	return s.commitFile(ctx, *file)
@@ -136,7 +146,7 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 	}
 	var counts redact.RowCounts
 	if s.Erasure.Phase == catalog.ErasingDerived {
-		rows, counts.Changed, err = s.options.MaskInternalRows(&s.Erasure, s.masker, rows)
+		rows, counts.Changed, err = s.options.MaskInternalRows(&s.Erasure, s.masker.WithCollector(&s.values), rows)
 	} else {
 		rows, counts = s.masker.WithCollector(&s.values).MaskBlock(rows)
 	}
@@ -168,11 +178,17 @@ func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {
 	if err != nil {
 		return err
 	}
+	current, _ := s.state.GetErasure(s.Erasure.ID) // Without it, no value is known.
+	values := sealValues(s.values.Values, current.SealedValues, record.Key)
+	if len(current.SealedValues) == redact.MaxQuotedValueCount {
+		values = values[:min(len(values), 1)] // One shows that the limit is exceeded.
+	}
 	err = s.options.Catalog.UpdateErasure(ctx, catalog.ErasureCommand{
 		ID: s.Erasure.ID, Step: s.Erasure.Step,
 		Mask: &catalog.MaskCommand{
 			Input: s.Part.ID, Output: output, MaskedRows: s.result.countMatchedRows(), ChangedRows: s.changedRows,
-			SealedValues: sealValues(s.values.Values, record.Key), HasOmittedValues: s.values.HasOmittedValues,
+			SealedValues: values, HasOmittedValues: s.values.HasOmittedValues,
+			MatchedRules: s.values.MatchedRules & s.Erasure.UnmatchedRules,
 		},
 	})
 	if err != nil {

@@ -54,10 +54,19 @@ func (p *workerPool) release(id model.NodeID) {
 	p.taskCounts[id]--
 }
 
+// findLostParts lets dispatchScanTask skip those of parts whose object the operator has accepted as lost.
+func (s *Service) findLostParts(ctx context.Context, parts []*catalog.Part) {
+	// After an error, the scan of a lost part fails, and is repeated.
+	_, _ = s.options.Store.Bucket.RemoveLostParts(ctx, parts, catalog.ReservationLifetime)
+}
+
 // dispatchScanTask runs task on one node, and once more on another if that fails.
 func (s *Service) dispatchScanTask(ctx context.Context, task scanTask) (result scanResult, err error) {
-	if len(task.Part.Locations) == 0 {
+	if len(task.Part.Locations) == 0 || s.options.Store.Bucket.IsKnownLost(task.Part) {
 		return scanResult{IsLost: true}, nil
+	}
+	if task.Erasure.Phase == catalog.ErasingRows {
+		task.Erasure.SealedValues = nil // Rows have the values with their keys.
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalog.ReservationLifetime)
 	defer cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -28,6 +29,16 @@ func (s *Service) MaskIncidents(ctx context.Context, tenant string, masker *reda
 		return nil
 	})
 	return err
+}
+
+// decodeReport takes the results of a call that returns an encoded report. That can be from before the tenant's rules,
+// and its findings no longer tell where a value ends.
+func (s *tenantStore) decodeReport(content json.RawMessage, err error) (report *client.Investigation, _ error) {
+	if err == nil {
+		content, _ = s.options.Control.State().GetMasker(s.tenant).MaskJSON(content)
+		err = json.Unmarshal(content, &report)
+	}
+	return report, err
 }
 
 // maskFields returns value itself if masker changes nothing in its JSON.

@@ -1,12 +1,10 @@
 package incident
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -21,9 +19,8 @@ func TestTruncatedCardNumberIsMasked(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var violation error
-	if strings.Contains(masked.Summary, card[:prefixLength]) {
-		violation = fmt.Errorf("the masked summary has digit_count=%d of the card number", prefixLength)
+	if expected := strings.Repeat("x", maxSummaryLength-prefixLength-1) + redact.Mask +
+		"…"; masked.Summary != expected {
+		t.Errorf("summary=%q, expected %q", masked.Summary, expected)
 	}
-	knownbugtest.ExpectFailure(t, "truncated_value_is_not_masked", violation)
 }

@@ -2,7 +2,6 @@ package incident
 
 import (
 	"context"
-	"encoding/json"
 	"maps"
 	"slices"
 	"time"
@@ -138,17 +137,10 @@ func (s *tenantStore) investigateAlerts(subject *state, alerts []alertState) (_ 
 			request.Symptom, request.Condition = condition.Symptom, condition.Description
 		}
 	}
-	return decodeReport(s.options.Investigations.Investigate(auth.WithKeyID(ctx, subject.PinCreator), s.tenant, request))
+	return s.decodeReport(s.options.Investigations.Investigate(auth.WithKeyID(ctx, subject.PinCreator), s.tenant,
+		request))
 }
 
 func listDistinct(names []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(names)))
-}
-
-// decodeReport takes the results of a call that returns an encoded report.
-func decodeReport(content json.RawMessage, err error) (report *client.Investigation, _ error) {
-	if err == nil {
-		err = json.Unmarshal(content, &report)
-	}
-	return report, err
 }

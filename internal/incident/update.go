@@ -40,8 +40,8 @@ func (s *Service) Create(ctx context.Context, tenant string, update client.Incid
 // Update changes the incident with the positive id.
 func (s *Service) Update(ctx context.Context, tenant string, id int, update client.IncidentUpdate) (client.Incident, error) {
 	masker := s.options.Control.State().GetMasker(tenant)
-	for _, text := range []*string{&update.Title, &update.Note, &update.ConfirmedCause} {
-		*text = masker.MaskString(*text)
+	for _, text := range []*string{&update.Title, &update.Note, &update.ConfirmedCause, &update.Author} {
+		*text = masker.MaskNote(*text)
 	}
 	request := updateRequest{IncidentUpdate: update, ID: id}
 	if err := request.normalize(); err != nil {
@@ -82,7 +82,8 @@ func (r *updateRequest) normalize() (err error) {
 
 func (s *tenantStore) updateIncident(ctx context.Context, request updateRequest) (_ client.Incident, err error) {
 	if request.Report != "" {
-		if request.report, err = decodeReport(s.options.Investigations.Results.Get(ctx, s.tenant, request.Report)); err != nil {
+		if request.report, err = s.decodeReport(s.options.Investigations.Results.Get(ctx, s.tenant,
+			request.Report)); err != nil {
 			return client.Incident{}, err
 		}
 	}

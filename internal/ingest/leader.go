@@ -134,7 +134,7 @@ func (s *Service) decode(
 		if err != nil {
 			return err
 		}
-		batch, err = s.decodeWithinSeriesLimit(&incomingBatch.Metadata, payload, maskedData)
+		batch, err = s.decodeWithinSeriesLimit(&incomingBatch.Metadata, payload, decompressedData, maskedData)
 		if model.HasCode(err, model.CodeTooLarge) {
 			batch, err = shard.DecodeOversizedBatch(&incomingBatch.Metadata, payload, maskedData, err)
 		}

@@ -22,8 +22,9 @@ func TestLimitsSurviveARestartOfAllNodes(t *testing.T) {
 		})
 	}
 	isAdmitted := func(service *Service, name string) bool {
-		refusedRows, _ := service.series.admit(model.StreamKey{Tenant: "tenant"}, func() *block.Block {
-			return blocktest.Build("tenant", model.Metrics, blocktest.Row{"name": name})
+		refusedRows, _ := service.series.admit(model.StreamKey{Tenant: "tenant"}, func() (_, _ *block.Block) {
+			points := blocktest.Build("tenant", model.Metrics, blocktest.Row{"name": name, "value": 1})
+			return points, points
 		})
 		return len(refusedRows) == 0
 	}

@@ -49,7 +49,8 @@ func (b *routedBatch) maskPayload(
 	maskedData, isChanged := b.rules.Current.MaskPayload(b.Format, signal, decompressedData)
 	for _, masker := range b.erasureMaskers {
 		var isErased bool
-		maskedData, isErased = masker.MaskPayload(b.Format, signal, maskedData)
+		maskedData, isErased = masker.WithReceiveTime(payload.Options.ReceiveTime).MaskPayload(b.Format, signal,
+			maskedData)
 		isChanged = isChanged || isErased
 	}
 	if !isChanged {

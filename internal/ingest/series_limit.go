@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -103,9 +105,10 @@ func (l *seriesLimiter) listHashes(tenant string) (hashes []byte) {
 }
 
 // admit activates the series of a batch that fit the limit, and returns the rows of the others with the reason.
-// It calls getPoints only if the tenant has a limit.
+// It calls getPoints only if the tenant has a limit. That also returns the same points as they were sent, whose series
+// count, so that a new mask makes no series new.
 func (l *seriesLimiter) admit(
-	stream model.StreamKey, getPoints func() *block.Block,
+	stream model.StreamKey, getPoints func() (points, sentPoints *block.Block),
 ) (refusedRows []uint32, reason string) {
 	if stream.Signal != model.Metrics {
 		return nil, ""
@@ -114,7 +117,7 @@ func (l *seriesLimiter) admit(
 	if limit == 0 {
 		return nil, ""
 	}
-	points := getPoints()
+	points, sentPoints := getPoints()
 	if points.RowCount == 0 {
 		return nil, ""
 	}
@@ -123,13 +126,14 @@ func (l *seriesLimiter) admit(
 	l.update(tenant, func(set *seriesSet, _ time.Duration) { current = set })
 	current.isFetched.Get(func() bool { l.addHashes(tenant, l.fetch(tenant)); return true })
 
-	hashes, report := hashSeries(points), wire.AppendBytes(nil, tenant)
+	hashes, report := hashSeries(sentPoints), wire.AppendBytes(nil, tenant)
 	emptyReportSize, activeCount := len(report), 0
 	l.update(tenant, func(set *seriesSet, now time.Duration) {
 		for row, hash := range hashes {
 			switch reportedAt, isActive := set.reportedAt[hash]; {
 			case !isActive && len(set.reportedAt) >= limit:
 				refusedRows = append(refusedRows, uint32(row))
+			case !isActive && !hasSample(points, row): // Its histogram has another hash, and counts itself.
 			case !isActive || now-reportedAt >= seriesRefreshInterval:
 				set.reportedAt[hash], report = now, binary.LittleEndian.AppendUint64(report, hash)
 			}
@@ -144,6 +148,15 @@ func (l *seriesLimiter) admit(
 			points.GetSeries(int(refusedRows[0])).Name, tenant, activeCount, limit)
 	}
 	return refusedRows, reason
+}
+
+// hasSample is false for a staleness marker, and for a row of remote write with only an exemplar.
+func hasSample(points *block.Block, row int) bool {
+	flags, _ := points.FindValue(block.ColumnFlags, row)
+	_, hasValue := points.FindValue(block.ColumnValue, row)
+	descriptor, _, _ := block.ParseDescriptor(points.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row))
+	return flags.Int&block.FlagNoRecordedValue == 0 &&
+		(hasValue || descriptor.Kind != block.Gauge && descriptor.Kind != block.Sum)
 }
 
 // hashSeries returns a hash of the resource, scope and series of each row. It omits the source, which varies between
@@ -195,19 +208,31 @@ func (s *Service) startSeriesLimiter() {
 // decodeWithinSeriesLimit is shard.DecodeBatch without the points of the series that exceed the tenant's limit.
 // The log entry lists those rows, so that every replica removes the same ones.
 func (s *Service) decodeWithinSeriesLimit(
-	metadata *shard.Metadata, payload shard.Payload, decompressedData []byte,
+	metadata *shard.Metadata, payload shard.Payload, sentData, maskedData []byte,
 ) (*shard.Batch, error) {
-	batch, err := shard.DecodeBatch(metadata, payload, decompressedData)
+	batch, err := shard.DecodeBatch(metadata, payload, maskedData)
 	if err != nil {
 		return nil, err
 	}
 	var reason string
-	payload.Options.RefusedRows, reason = s.series.admit(metadata.Stream, batch.GetBlock)
+	payload.Options.RefusedRows, reason = s.series.admit(metadata.Stream, func() (points, sentPoints *block.Block) {
+		if points = batch.GetBlock(); bytes.Equal(sentData, maskedData) {
+			return points, points
+		}
+		options := payload.Options
+		options.Signal = model.Metrics
+		sentBatch, err := otlp.Decode(sentData, options)
+		// A mask can make a label valid, and a scope can separate an exemplar from its sample.
+		if err != nil || sentBatch.Records.RowCount() != points.RowCount {
+			return points, points
+		}
+		return points, sentBatch.Records.ToBlock()
+	})
 	if len(payload.Options.RefusedRows) == 0 {
 		return batch, nil
 	}
 	batch.Discard()
-	batch, err = shard.DecodeBatch(metadata, payload, decompressedData)
+	batch, err = shard.DecodeBatch(metadata, payload, maskedData)
 	if err == nil {
 		batch.Counts.RejectedMessage = reason
 	}

@@ -1,15 +1,23 @@
 package ingest
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/prompb"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/redact"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 func TestSeriesLimitIsClusterWideAndSparesActiveSeries(t *testing.T) {
@@ -29,11 +37,14 @@ func TestSeriesLimitIsClusterWideAndSparesActiveSeries(t *testing.T) {
 			var rows []blocktest.Row
 			for _, name := range names {
 				rows = append(rows, blocktest.Row{
-					"name": string(name), "host": "host", "source": string(rune('0' + node)),
+					"name": string(name), "value": 1, "host": "host", "source": string(rune('0' + node)),
 				})
 			}
 			actual, reason := limiters[node].admit(model.StreamKey{Tenant: tenant, Signal: model.Metrics},
-				func() *block.Block { return blocktest.Build(tenant, model.Metrics, rows...) })
+				func() (_, _ *block.Block) {
+					points := blocktest.Build(tenant, model.Metrics, rows...)
+					return points, points
+				})
 			if !slices.Equal(actual, expected) ||
 				strings.Contains(reason, "active_series=3 with max_series=3") != (len(expected) > 0) {
 				t.Errorf("admit(%q) on node %d = %v, %q, expected %v", names, node, actual, reason, expected)
@@ -58,4 +69,61 @@ func TestSeriesLimitIsClusterWideAndSparesActiveSeries(t *testing.T) {
 		}
 		expectRefused(1, "limited", "deab", 1) // Only c has been idle.
 	})
+}
+
+func TestMaskedSeriesIsNotNewToTheLimit(t *testing.T) {
+	service := NewService(Options{
+		Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version040, false), Directory: t.TempDir(),
+		GetTenant: func(string) config.Tenant { return config.Tenant{MaxSeries: 2} },
+	})
+	masker, _ := redact.Compile([]redact.Rule{{Attribute: "user"}}, []byte("key"))
+	for _, testCase := range []struct {
+		masker        *redact.Masker
+		users         string
+		expectedCount int64
+	}{{nil, "ab", 0}, {masker, "ab", 0}, {masker, "acb", 1}, {nil, "ab", 0}} {
+		var request prompb.WriteRequest
+		for _, user := range testCase.users {
+			request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
+				Labels:  []prompb.Label{{Name: "__name__", Value: "m"}, {Name: "user", Value: string(user)}},
+				Samples: []prompb.Sample{{Timestamp: 1}},
+			})
+		}
+		sentData, _ := request.Marshal()
+		maskedData, _ := testCase.masker.MaskPayload(otlp.FormatRemoteWrite1, model.Metrics, sentData)
+		batch, err := service.decodeWithinSeriesLimit(&shard.Metadata{Stream: model.StreamKey{Tenant: "tenant",
+			Signal: model.Metrics}},
+			shard.Payload{Options: otlp.Options{Format: otlp.FormatRemoteWrite1}}, sentData, maskedData)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if batch.Counts.RejectedCount != testCase.expectedCount {
+			t.Errorf("case=%+v has counts=%+v", testCase, batch.Counts)
+		}
+	}
+}
+
+func TestExemplarOrStalenessMarkerOfAHistogramIsNoFurtherSeries(t *testing.T) {
+	limiter := newSeriesLimiter(func(string) int { return 2 }, func([]byte) {}, func(string) []byte { return nil })
+	request := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{
+		{Exemplars: []prompb.Exemplar{{Timestamp: 1}}},
+		{Samples: []prompb.Sample{{Timestamp: 1, Value: math.Float64frombits(otlp.StaleNaN)}}},
+		{Histograms: []prompb.Histogram{{Timestamp: 2}}},
+		{Histograms: []prompb.Histogram{{Timestamp: 2}}},
+		{Histograms: []prompb.Histogram{{Timestamp: 2}}},
+	}}
+	for index, name := range "ababc" {
+		request.Timeseries[index].Labels = []prompb.Label{{Name: "__name__", Value: string(name)}}
+	}
+	payload, _ := request.Marshal()
+	batch, err := otlp.Decode(payload, otlp.Options{Format: otlp.FormatRemoteWrite1, Signal: model.Metrics})
+	if err != nil {
+		t.Fatal(err)
+	}
+	points := batch.Records.ToBlock()
+	refusedRows, _ := limiter.admit(model.StreamKey{Tenant: "tenant", Signal: model.Metrics},
+		func() (_, _ *block.Block) { return points, points })
+	if !slices.Equal(refusedRows, []uint32{4}) {
+		t.Errorf("refused_rows=%v of row_count=%d, expected only the third histogram", refusedRows, points.RowCount)
+	}
 }

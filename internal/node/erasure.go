@@ -32,7 +32,9 @@ func (n *node) createErasures() (err error) {
 
 // writeDerived is ingest.Service.Write for the store's own records. It must follow createErasures.
 func (n *node) writeDerived(ctx context.Context, request ingest.Request) (ingest.Result, error) {
-	return derived.Writer{Ingest: n.ingest.Write, AcquireMaskers: n.erasures.AcquireMaskers}.Write(ctx, request)
+	return derived.Writer{
+		Ingest: n.ingest.Write, AcquireMaskers: n.erasures.AcquireMaskers, GetRules: n.control.State().GetMaskers,
+	}.Write(ctx, request)
 }
 
 // eraseDerivedData is erasure.Options.EraseDerived.
@@ -48,7 +50,7 @@ func (n *node) eraseDerivedData(ctx context.Context, running catalog.Erasure, ma
 }
 
 // purgeDirectory is erasure.Options.PurgeNode.
-func (n *node) purgeDirectory(ctx context.Context, cuts model.Cuts) error {
+func (n *node) purgeDirectory(ctx context.Context, cuts model.Cuts, catalogIndex uint64) error {
 	if !n.isReconciled.Load() {
 		return errors.New("it has not compared its files with the catalog since its start")
 	}
@@ -59,6 +61,9 @@ func (n *node) purgeDirectory(ctx context.Context, cuts model.Cuts) error {
 		if group := n.host.GetGroup(control.GetShardGroup(model.ShardID(shard))); group != nil && group.Status().SnapshotIndex < cut {
 			return fmt.Errorf("its replica of shard=%d has not truncated its log", shard)
 		}
+	}
+	if group := n.host.GetGroup(control.CatalogGroup); group != nil && group.Status().SnapshotIndex < catalogIndex {
+		return errors.New("its replica of the catalog has not truncated its log")
 	}
 	if n.auditLog != nil { // Its spool can have the value, which the Store masks only during the erasure.
 		if err := n.auditLog.Flush(ctx); err != nil {
@@ -90,7 +95,7 @@ func (n *node) checkUnlistedFiles() error {
 }
 
 // purgeBucket is erasure.Options.PurgeBucket.
-func (n *node) purgeBucket(ctx context.Context) error {
+func (n *node) purgeBucket(ctx context.Context, catalogIndex uint64) error {
 	if n.backups == nil {
 		return nil
 	}
@@ -101,5 +106,8 @@ func (n *node) purgeBucket(ctx context.Context) error {
 	if len(keys) > 0 {
 		return fmt.Errorf("the abandoned backups with keys=%v, which keep objects that were not scanned; delete them", keys)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return n.backups.DeleteOlderBackups(ctx, catalogIndex)
 }

@@ -77,7 +77,7 @@ func (m *Masker) MaskBlock(source *block.Block) (_ *block.Block, counts RowCount
 	times := source.GetTimes()
 	for row, code := range origins.Codes {
 		if _, isKnown := hasKeptIdentity[code]; !isKnown {
-			hasKeptIdentity[code] = m.selectsIdentity(origins.Dictionary.Get(code))
+			hasKeptIdentity[code] = m.selectsIdentity(source.Signal, origins.Dictionary.Get(code))
 		}
 		if hasKeptIdentity[code] && b.isSelected[row] {
 			counts.KeptIdentity++
@@ -290,7 +290,7 @@ func (m *Masker) maskOrigin(data []byte) ([]byte, bool) {
 	}
 	scope, _ = m.maskMessage(scopeSchema, scope, position{})
 	for _, text := range [...]*[]byte{&identity.Version, &resourceURL, &scopeURL} {
-		*text, _ = m.maskText(*text, true)
+		*text, _ = m.maskField(field{kind: textField}, *text, position{isIdentifier: true})
 	}
 	result := block.AppendOriginIdentity(nil, &identity, source, maskedResource, resourceURL)
 	result = block.AppendOriginScope(result, scope, scopeURL)
@@ -298,12 +298,20 @@ func (m *Masker) maskOrigin(data []byte) ([]byte, bool) {
 }
 
 // selectsIdentity reports whether the rules select the service, host, source or instance of an encoded origin.
-func (m *Masker) selectsIdentity(data []byte) bool {
+func (m *Masker) selectsIdentity(signal model.Signal, data []byte) bool {
 	identity := block.GetOriginIdentity(data)
 	_, source, _ := block.SplitOriginAtSource(data)
 	resource := block.GetOriginResource(data)
+	m = m.withCopiedKeys(resource)
 	maskedResource, _ := m.maskMessage(resourceSchema, resource, position{})
 	before, after := block.ParseIdentity(resource), block.ParseIdentity(maskedResource)
+	isUnmasked := func(name []byte) bool {
+		return len(name) > 0 && !isMask(name) && string(name) != semconv.UnknownService
+	}
+	if signal == model.Metrics && (m.MatchesKey(jobLabel) && isUnmasked(before.Service) ||
+		m.MatchesKey(instanceLabel) && isUnmasked(before.InstanceID)) { // PromQL shows them as those labels.
+		return true
+	}
 	for _, attribute := range block.ParseAttributes(maskedResource, 1) { // An earlier erasure can have masked it.
 		if text := attribute.Value.Bytes; m.MatchesKey(attribute.Key) && isMask(text) &&
 			(bytes.Equal(text, after.Host) && !isMask(identity.Host) || bytes.Equal(text, after.Service) && !isMask(identity.Service)) {
@@ -319,7 +327,7 @@ func (m *Masker) maskSeries(data []byte) ([]byte, bool) {
 	var isChanged, isPartChanged bool
 	descriptor.Extra, isChanged = m.maskMessage(metricSchema, descriptor.Extra, position{})
 	for _, text := range [...]*[]byte{&descriptor.Name, &descriptor.Unit, &descriptor.Description} {
-		*text, isPartChanged = m.maskText(*text, true)
+		*text, isPartChanged = m.maskField(field{kind: textField}, *text, position{isIdentifier: true})
 		isChanged = isChanged || isPartChanged
 	}
 	encodedAttributes, isPartChanged = m.maskMessage(resourceSchema, encodedAttributes, position{}) // The same field.

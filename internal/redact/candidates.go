@@ -23,13 +23,19 @@ const windowBytes, windowStride = 64, 64 - (minCardDigitCount - 1)
 
 // indexCandidates returns nil if payload has to be parsed whole.
 func (m *Masker) indexCandidates(format otlp.Format, payload []byte) *candidateIndex {
-	if m.lacksTerms || format != otlp.FormatOTLP && (m.isSelectedLabel([]byte("job")) || m.isSelectedLabel([]byte("instance"))) {
+	if m.lacksTerms || format != otlp.FormatOTLP &&
+		(m.isSelectedLabel([]byte(jobLabel)) || m.isSelectedLabel([]byte(instanceLabel))) {
 		return nil
 	}
 	index := &candidateIndex{payload: payload}
 	if m.findsCards {
 		index.addDigitsAndIntegers()
 		index.addFloats()
+		for offset := range findDigitQuads(payload) {
+			if index.offsets = append(index.offsets, offset); index.isFull() {
+				break
+			}
+		}
 	}
 	for _, selected := range m.terms {
 		index.addOccurrences(selected)
@@ -103,12 +109,15 @@ func (c *candidateIndex) addWindow(start int, digits, continuations uint64) {
 // canStartGroups reports whether the digits before end and the groups after them are enough for a card number.
 func (c *candidateIndex) canStartGroups(end int) bool {
 	text := c.payload
-	if end >= len(text) || !startsSeparator[text[end]] {
+	if end >= len(text) || !startsSeparator[text[end]] && text[end]|0x20 != 'e' {
 		return false
 	}
 	digitCount := minFirstGroupLength
 	for digitCount < min(end, minCardDigitCount) && isDigit(text[end-digitCount-1]) {
 		digitCount++
+	}
+	if !startsSeparator[text[end]] {
+		return digitCount >= minExponentFractionLength
 	}
 	for groupLength := digitCount; groupLength >= minGroupLength && digitCount < minCardDigitCount; digitCount += groupLength {
 		start := skipSeparators(text, end)

@@ -24,6 +24,12 @@ func TestDocumentsLoseTheValuesAndKeepTheirStructure(t *testing.T) {
 			`{"id":"abcd","start":"2027-01-09T20:00:00Z","verdict":"cause_found","count":1234,"text":"a [REDACTED]"}`,
 		},
 		{
+			"IDs that are from records", cardRule,
+			`{"id":"CARD","reports":[{"id":"CARD"}],"triggers":[{"id":"CARD"}],` +
+				`"rows":[{"attr.pan":4.111111111111111e+15}]}`,
+			`{"id":"CARD","reports":[{"id":"CARD"}],"triggers":[{"id":"[REDACTED]"}],"rows":[{"attr.pan":null}]}`,
+		},
+		{
 			"attribute with its values", redact.Rule{Attribute: "user.name"},
 			`{"summary":"Requests with user.name=asha fail; so do ravi's.","attributes":{"user.name":"asha"},` +
 				`"filter":[{"field":"attr.user.name","op":"in","value":["ravi"]},{"field":"host","op":"=","value":"h"}]}`,
@@ -33,12 +39,15 @@ func TestDocumentsLoseTheValuesAndKeepTheirStructure(t *testing.T) {
 		{
 			"attribute in labels and in a sentence", redact.Rule{Attribute: "user.name"},
 			`{"labels":"{user_name=\"asha rao\", z=\"1\"}","summary":"asha rao and ravi fail","impact":"With user.name=ravi."}`,
-			`{"labels":"{user_name=\"[REDACTED]\", z=\"1\"}","summary":"[REDACTED] and [REDACTED] fail","impact":"With user.name=[REDACTED]"}`,
+			`{"labels":"{user_name=\"[REDACTED]\", z=\"1\"}","summary":"[REDACTED] and [REDACTED] fail",` +
+				`"impact":"With user.name=[REDACTED]."}`,
 		},
 		{
 			"attribute in text alone", redact.Rule{Attribute: "user.name"},
-			`{"a":"Requests with user.name=asha rao fail.\nNext line","b":"{user_name=~\"asha\"}","c":"by user.name, and superuser.name=x"}`,
-			`{"a":"Requests with user.name=[REDACTED]\nNext line","b":"{user_name=[REDACTED]","c":"by user.name, and superuser.name=x"}`,
+			`{"a":"Requests with user.name=asha fail.\nNext line","b":"{user_name=~\"asha\"}",` +
+				`"c":"by user.name, and superuser.name=x"}`,
+			`{"a":"Requests with user.name=[REDACTED] fail.\nNext line","b":"{user_name=~\"[REDACTED]\"}",` +
+				`"c":"by user.name, and superuser.name=x"}`,
 		},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

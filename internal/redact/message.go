@@ -126,14 +126,28 @@ func (m *Masker) maskMessage(messageSchema *schema, data []byte, context positio
 		return []byte(malformedTail), string(data) != malformedTail
 	}
 	context.isIdentifier = messageSchema.isIdentifier || messageSchema.inheritsRole && context.isIdentifier
+	if messageSchema == resourceSchema {
+		if resourceMasker := m.withCopiedKeys(data); resourceMasker != m {
+			m, context.candidates = resourceMasker, nil
+		}
+	}
 	return rewriteFields(data, func(number uint64, content []byte) ([]byte, bool) {
 		return m.maskField(messageSchema.getField(number), content, context)
 	})
 }
 
 // rewriteFields replaces the content of each length-delimited field of data that mask changes.
-func rewriteFields(
-	data []byte, mask func(number uint64, content []byte) ([]byte, bool),
+func rewriteFields(data []byte, mask func(number uint64, content []byte) ([]byte, bool)) ([]byte, bool) {
+	return editFields(data, mask, wire.AppendDelimitedField[[]byte])
+}
+
+// replaceFields is rewriteFields for a mask that returns any number of whole fields.
+func replaceFields(data []byte, mask func(number uint64, content []byte) (fields []byte, _ bool)) ([]byte, bool) {
+	return editFields(data, mask, func(buffer []byte, _ int, fields []byte) []byte { return append(buffer, fields...) })
+}
+
+func editFields(
+	data []byte, mask func(number uint64, content []byte) ([]byte, bool), appendResult func([]byte, int, []byte) []byte,
 ) (result []byte, isChanged bool) {
 	copiedBytes, offset := 0, 0
 	message := wire.NewMessage(data)
@@ -145,7 +159,7 @@ func rewriteFields(
 			if result == nil {
 				result = make([]byte, 0, len(data)+len(data)/8+len(Mask))
 			}
-			result = wire.AppendDelimitedField(append(result, data[copiedBytes:offset]...), int(message.Tag>>3), content)
+			result = appendResult(append(result, data[copiedBytes:offset]...), int(message.Tag>>3), content)
 			copiedBytes = offset + len(message.Raw())
 		}
 	}
@@ -163,6 +177,13 @@ func (m *Masker) maskField(current field, content []byte, context position) ([]b
 	const traceIDBytes, spanIDBytes = 16, 8
 	if context.candidates != nil && context.candidates.excludes(content) {
 		return content, false
+	}
+	if m.tenantRules != nil && (current.kind == labelField ||
+		context.isIdentifier && (current.kind == textField || current.kind == keyValueField)) {
+		context.candidates = nil
+		return m.maskLikeTenantRules(content, func(masker *Masker, data []byte) ([]byte, bool) {
+			return masker.maskField(current, data, context)
+		})
 	}
 	switch current.kind {
 	case textField:
@@ -227,23 +248,20 @@ func splitShortPair(pair []byte) (key, text []byte, isShort bool) {
 // enterKey reports whether an attribute rule selects key, and returns the context of its value.
 func (m *Masker) enterKey(key []byte, value block.Value, context position) (isSelected bool, valueContext position) {
 	ruleIndex := findKey(m.attributeKeys, key)
-	if isSelected = ruleIndex >= 0; isSelected && m.collector != nil && !isMask(value.Bytes) {
-		m.collector.addValue(ruleIndex, value.AppendText(nil))
-	}
-	if context.keyPaths == nil && value.Type != block.Nested {
-		return isSelected, context
-	}
-	paths := []string{string(key)}
-	if context.keyPaths != nil {
-		for _, path := range *context.keyPaths {
-			if len(path)+len(key) < MaxRuleBytes {
+	if context.keyPaths != nil || value.Type == block.Nested {
+		paths := []string{string(key)}
+		for index := 0; context.keyPaths != nil && index < len(*context.keyPaths); index++ {
+			if path := (*context.keyPaths)[index]; len(path)+len(key) < MaxRuleBytes {
 				paths = append(paths, path+"."+string(key))
-				isSelected = isSelected || matchesKey(m.attributeKeys, paths[len(paths)-1])
+				ruleIndex = max(ruleIndex, findKey(m.attributeKeys, paths[len(paths)-1]))
 			}
 		}
+		context.keyPaths = &paths
 	}
-	context.keyPaths = &paths
-	return isSelected, context
+	if ruleIndex >= 0 && m.collector != nil {
+		m.collector.addValue(ruleIndex, value.AppendText(nil))
+	}
+	return ruleIndex >= 0, context
 }
 
 func (m *Masker) maskAnyValue(data []byte, context position) ([]byte, bool) {
@@ -265,8 +283,7 @@ func (m *Masker) maskNumber(value block.Value, isIdentifier bool) (block.Value, 
 	case value.Type != block.Int:
 		return value, false
 	}
-	// The pattern of an attribute key matches no number.
-	if len(m.patterns) == len(m.attributeKeys) && (!m.findsCards || -minCardNumber < number && number < minCardNumber) {
+	if len(m.patterns) == 0 && (!m.findsCards || -minCardNumber < number && number < minCardNumber) {
 		return value, false
 	}
 	text, isChanged := m.maskText(strconv.AppendInt(nil, number, 10), isIdentifier)

@@ -2,7 +2,7 @@ package redact
 
 import (
 	"bytes"
-	"encoding/binary"
+	"cmp"
 
 	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
 	metricspb "go.opentelemetry.io/proto/otlp/metrics/v1"
@@ -35,8 +35,8 @@ var remoteWrite1Schema = &schema{fields: []field{
 // MaskPayload masks an uncompressed protobuf request, including the records that a decoder would reject. It returns
 // payload itself if nothing changes.
 //
-// The unit of a scope is a resource of OTLP, a time series of remote write 1.0 and a request of remote write 2.0: all of
-// it is masked if one of its records is in the scope.
+// The result has the records in their order, apart from the samples within a series of remote write. It needs
+// CheckPayloadSize.
 func (m *Masker) MaskPayload(
 	format otlp.Format, signal model.Signal, payload []byte,
 ) (maskedPayload []byte, isChanged bool) {
@@ -46,11 +46,7 @@ func (m *Masker) MaskPayload(
 	requestSchema, exactPayload := remoteWrite1Schema, payload
 	switch format {
 	case otlp.FormatRemoteWrite2:
-		maskedPayload, isChanged = m.maskRemoteWrite2(payload)
-		if !isChanged || !m.scope.hasRecordOf(format, signal, payload) {
-			return payload, false
-		}
-		return maskedPayload, true
+		return m.maskRemoteWrite2(payload)
 	case otlp.FormatOTLP:
 		requestSchema, exactPayload = requestSchemas[signal], otlp.GetExactBytes(payload)
 	case otlp.FormatRemoteWrite1:
@@ -59,189 +55,110 @@ func (m *Masker) MaskPayload(
 	if context.candidates != nil && context.candidates.excludes(exactPayload) {
 		return payload, false
 	}
-	maskedPayload, isChanged = rewriteFields(exactPayload, func(number uint64, content []byte) ([]byte, bool) {
-		maskedContent, isChanged := m.maskField(requestSchema.getField(number), content, context)
-		return maskedContent, isChanged &&
-			(m.scope.hasAllRecords() || m.scope.hasRecordOf(format, signal, wire.AppendDelimitedField(nil, int(number), content)))
+	splitter := runSplitter{scope: &m.scope, signal: signal}
+	maskedPayload, isChanged = replaceFields(exactPayload, func(number uint64, content []byte) ([]byte, bool) {
+		current := requestSchema.getField(number)
+		maskedContent, isChanged := m.maskField(current, content, context)
+		var runs []run
+		switch {
+		case !isChanged:
+			return nil, false
+		// A request with only the metadata of remote write has rows without a job or a time.
+		case m.scope.hasAllRecords(), number != resourceNumber && m.scope.hasJob(nil) &&
+			m.scope.hasTime(m.scope.receiveTime):
+			return wire.AppendDelimitedField(nil, int(number), maskedContent), true
+		case number != resourceNumber:
+			return nil, false
+		case format == otlp.FormatOTLP:
+			runs = splitter.splitGroup(content)
+		default:
+			runs = m.scope.splitSeries(format, content, findJob(content))
+		}
+		return maskRuns(runs, number, func(data []byte) ([]byte, bool) {
+			return m.maskField(current, data, position{})
+		})
 	})
-	if !isChanged {
+	switch {
+	case splitter.copiedBytes > otlp.MaxPayloadBytes:
+		return make([]byte, otlp.MaxPayloadBytes+1), true
+	case !isChanged:
 		return payload, false
+	default:
+		return maskedPayload, true
 	}
-	return maskedPayload, true
+}
+
+// The labels of remote write that become attributes of the resource.
+const jobLabel, instanceLabel = "job", "instance"
+
+// findJob returns the label job of a TimeSeries of remote write 1.0.
+func findJob(series []byte) []byte {
+	for message := wire.NewMessage(series); message.Next(); {
+		if message.Tag == labelsNumber<<3|wire.Delimited {
+			if name, value := parseLabel(message.Bytes()); string(name) == jobLabel {
+				return value
+			}
+		}
+	}
+	return nil
+}
+
+// The field numbers of a Label of remote write 1.0.
+const labelNameNumber, labelValueNumber = 1, 2
+
+func parseLabel(label []byte) (name, value []byte) {
+	for message := wire.NewMessage(label); message.Next(); {
+		switch message.Tag {
+		case labelNameNumber<<3 | wire.Delimited:
+			name = message.Bytes()
+		case labelValueNumber<<3 | wire.Delimited:
+			value = message.Bytes()
+		}
+	}
+	return name, value
 }
 
 // isSelectedLabel reports whether an attribute rule selects a label, or the attribute that the label becomes.
 func (m *Masker) isSelectedLabel(name []byte) bool {
 	return len(m.attributeKeys) > 0 && (matchesKey(m.attributeKeys, name) ||
-		string(name) == "job" && m.MatchesKey(semconv.ServiceName) ||
-		string(name) == "instance" && m.MatchesKey(semconv.ServiceInstanceID))
+		string(name) == jobLabel && m.MatchesKey(semconv.ServiceName) ||
+		string(name) == instanceLabel && m.MatchesKey(semconv.ServiceInstanceID))
 }
 
-func (m *Masker) maskWholeLabel(value []byte) ([]byte, bool) {
-	maskedValue, isChanged := m.maskWholeValue(block.Value{Type: block.String, Bytes: value}, true)
+// maskLabelText masks the name or the value of a label. isSelected is true for the value of one that passes
+// isSelectedLabel.
+func (m *Masker) maskLabelText(text []byte, isSelected bool) ([]byte, bool) {
+	if !isSelected || m.isOutsideResultScope(text) {
+		return m.maskText(text, true)
+	}
+	maskedValue, isChanged := m.maskWholeValue(block.Value{Type: block.String, Bytes: text}, true)
 	return maskedValue.Bytes, isChanged
 }
 
 func (m *Masker) maskLabel(label []byte) ([]byte, bool) {
-	const nameNumber, valueNumber = 1, 2
-	isSelected := false
-	for message := wire.NewMessage(label); len(m.attributeKeys) > 0 && message.Next(); {
-		if message.Tag == nameNumber<<3|wire.Delimited {
-			isSelected = m.isSelectedLabel(message.Bytes())
-		}
-	}
+	name, _ := parseLabel(label)
 	return rewriteFields(label, func(number uint64, content []byte) ([]byte, bool) {
-		if isSelected && number == valueNumber {
-			return m.maskWholeLabel(content)
-		}
-		return m.maskText(content, true)
+		return m.maskLabelText(content, number == labelValueNumber && m.isSelectedLabel(name))
 	})
 }
 
-// The field numbers of remote write 2.0.
-const (
-	symbolNumber, timeSeriesNumber               = 4, 5    // In Request.
-	labelsNumber, exemplarNumber, metadataNumber = 1, 4, 5 // In TimeSeries. Exemplar has labelsNumber too.
-)
-
-// maskRemoteWrite2 masks the symbols. A symbol can serve several labels, so a selected label refers to a new one.
-func (m *Masker) maskRemoteWrite2(payload []byte) ([]byte, bool) {
-	var table symbolTable
-	hasNewSymbols := false
-	if len(m.attributeKeys) > 0 {
-		table = newSymbolTable(m, payload)
-		payload, hasNewSymbols = rewriteFields(payload, func(number uint64, content []byte) ([]byte, bool) {
-			if number != timeSeriesNumber {
-				return content, false
-			}
-			return table.replaceReferences(content, true)
-		})
-		if hasNewSymbols {
-			payload = append(payload, table.newFields...)
-		}
+// MaskLabels masks the labels of a series as MaskBlock does. It returns labels itself if nothing changes.
+func (m *Masker) MaskLabels(labels map[string]string) (maskedLabels map[string]string, isChanged bool) {
+	if m == nil || !m.scope.hasJob([]byte(cmp.Or(labels[jobLabel], labels["service_name"]))) {
+		return labels, false
 	}
-	symbolIndex := -1
-	payload, isChanged := rewriteFields(payload, func(number uint64, content []byte) ([]byte, bool) {
-		switch number {
-		case timeSeriesNumber:
-			return content, false
-		case symbolNumber:
-			if symbolIndex++; table.isObsolete(symbolIndex) {
-				return nil, true
-			}
-			return m.maskText(content, true)
-		default:
-			return m.overwriteText(content)
-		}
-	})
-	return payload, isChanged || hasNewSymbols
-}
-
-// symbolTable applies the attribute rules to the references of a remote write 2.0 request.
-type symbolTable struct {
-	masker       *Masker
-	symbols      [][]byte
-	isReferenced []bool
-	replacements map[uint64]uint64 // The new symbol of each selected value.
-	newFields    []byte
-}
-
-func newSymbolTable(masker *Masker, payload []byte) symbolTable {
-	table := symbolTable{masker: masker, replacements: map[uint64]uint64{}}
-	for message := wire.NewMessage(payload); message.Next() && len(table.symbols) <= otlp.MaxSymbolCount; {
-		if message.Tag == symbolNumber<<3|wire.Delimited {
-			table.symbols = append(table.symbols, message.Bytes())
-		}
-	}
-	table.isReferenced = make([]bool, len(table.symbols))
-	return table
-}
-
-func (t *symbolTable) isObsolete(index int) bool {
-	_, isReplaced := t.replacements[uint64(index)]
-	return isReplaced && !t.isReferenced[index]
-}
-
-// replaceReferences rewrites a TimeSeries or an Exemplar. Its references can be packed or not, and in several fields.
-func (t *symbolTable) replaceReferences(data []byte, isTimeSeries bool) (result []byte, isChanged bool) {
-	var references []uint64
-	message := wire.NewMessage(data)
-	for message.Next() {
-		switch {
-		case message.Tag == labelsNumber<<3|wire.Varint:
-			references = append(references, message.Scalar)
-		case message.Tag == labelsNumber<<3|wire.Delimited:
-			reader := wire.NewReader(message.Bytes())
-			for len(reader.Remaining()) > 0 {
-				references = append(references, reader.ReadUvarint())
-			}
-			if reader.Err() != nil {
-				result = append(result, message.Raw()...) // The record stays malformed.
-			}
-		case message.Tag == exemplarNumber<<3|wire.Delimited && isTimeSeries:
-			exemplar, isExemplarChanged := t.replaceReferences(message.Bytes(), false)
-			result, isChanged = wire.AppendDelimitedField(result, exemplarNumber, exemplar), isChanged || isExemplarChanged
-		default:
-			if message.Tag == metadataNumber<<3|wire.Delimited {
-				t.markMetadataReferences(message.Bytes())
-			}
-			result = append(result, message.Raw()...)
-		}
-	}
-	var packedReferences []byte
-	for index, reference := range references {
-		if index%2 == 1 {
-			reference = t.replaceValue(references[index-1], reference)
-		}
-		if reference == references[index] {
-			t.markReference(reference)
-		}
-		packedReferences, isChanged = binary.AppendUvarint(packedReferences, reference), isChanged || reference != references[index]
+	maskedLabels = make(map[string]string, len(labels))
+	for name, value := range labels {
+		label := wire.AppendDelimitedField(wire.AppendDelimitedField(nil, labelNameNumber, name), labelValueNumber,
+			value)
+		label, isLabelChanged := m.maskLikeTenantRules(label, (*Masker).maskLabel)
+		maskedName, maskedValue := parseLabel(label)
+		maskedLabels[string(maskedName)], isChanged = string(maskedValue), isChanged || isLabelChanged
 	}
 	if !isChanged {
-		return data, false
+		return labels, false
 	}
-	if result = wire.AppendDelimitedField(result, labelsNumber, packedReferences); message.IsMalformed() {
-		result = append(result, malformedTail...)
-	}
-	return result, true
-}
-
-func (t *symbolTable) markReference(reference uint64) {
-	if reference < uint64(len(t.symbols)) {
-		t.isReferenced[reference] = true
-	}
-}
-
-func (t *symbolTable) markMetadataReferences(metadata []byte) {
-	const helpNumber, unitNumber = 3, 4
-	for message := wire.NewMessage(metadata); message.Next(); {
-		if message.Tag == helpNumber<<3|wire.Varint || message.Tag == unitNumber<<3|wire.Varint {
-			t.markReference(message.Scalar)
-		}
-	}
-}
-
-// replaceValue returns the reference to the value of a label. An invalid one stays beyond the new symbols.
-func (t *symbolTable) replaceValue(name, value uint64) uint64 {
-	symbolCount := uint64(len(t.symbols))
-	if name >= symbolCount || value >= symbolCount {
-		return max(value, 2*symbolCount)
-	}
-	if !t.masker.isSelectedLabel(t.symbols[name]) {
-		return value
-	}
-	if replacement, exists := t.replacements[value]; exists {
-		return replacement
-	}
-	symbol, isChanged := t.masker.maskWholeLabel(t.symbols[value])
-	if !isChanged {
-		return value
-	}
-	t.newFields = wire.AppendDelimitedField(t.newFields, symbolNumber, symbol)
-	replacement := symbolCount + uint64(len(t.replacements))
-	t.replacements[value] = replacement
-	return replacement
+	return maskedLabels, true
 }
 
 // MasksFirstHost reports whether the rules change the host of the first resource of an OTLP payload.
@@ -251,12 +168,7 @@ func (m *Masker) MasksFirstHost(payload []byte) bool {
 		if request.Tag != firstFieldTag {
 			continue
 		}
-		var resource []byte
-		for group := wire.NewMessage(request.Bytes()); group.Next(); {
-			if group.Tag == firstFieldTag {
-				resource = append(resource, group.Bytes()...)
-			}
-		}
+		resource := readResource(request.Bytes())
 		maskedResource, isChanged := m.maskMessage(resourceSchema, resource, position{})
 		return isChanged && !bytes.Equal(block.ParseIdentity(resource).Host, block.ParseIdentity(maskedResource).Host)
 	}

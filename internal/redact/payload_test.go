@@ -32,8 +32,9 @@ func decodePayload(t failer, format otlp.Format, signal model.Signal, payload []
 
 // maskBothWays checks that masking the payload and masking its rows agree, and that each is idempotent.
 func maskBothWays(
-	t failer, masker *redact.Masker, format otlp.Format, signal model.Signal, payload []byte,
+	t failer, masker *redact.Masker, signal model.Signal, payload []byte,
 ) (maskedPayload []byte, maskedRows *block.Block) {
+	const format = otlp.FormatOTLP
 	rows := decodePayload(t, format, signal, payload)
 	maskedPayload, _ = masker.MaskPayload(format, signal, payload)
 	maskedRows, _ = masker.MaskBlock(rows)
@@ -106,7 +107,7 @@ func TestEveryFieldIsMasked(t *testing.T) {
 	} {
 		t.Run(signal.String(), func(t *testing.T) {
 			masker := compileRules(t, cardRule, redact.Rule{Attribute: "user.email"})
-			payload, rows := maskBothWays(t, masker, otlp.FormatOTLP, signal, convertJSON(t, signal, text))
+			payload, rows := maskBothWays(t, masker, signal, convertJSON(t, signal, text))
 			checkNoValue(t, payload, rows)
 			if !bytes.Contains(payload, block.NewInt(4111111111111112).AppendAnyValue(nil)) {
 				t.Error("the number that fails the Luhn check is missing")
@@ -130,7 +131,7 @@ func TestPayloadsAndRowsAreMaskedAlike(t *testing.T) {
 				return // MaskBlock keeps the identity.
 			}
 		}
-		maskBothWays(generator, masker, otlp.FormatOTLP, signal, payload)
+		maskBothWays(generator, masker, signal, payload)
 	})
 }
 
@@ -192,7 +193,7 @@ func TestScopeLimitsTheMaskedRows(t *testing.T) {
 	payload := convertJSON(t, model.Logs, `{"resourceLogs":[`+strings.Join(groups, ",")+`]}`)
 	masker := compileRules(t, cardRule)
 	_, rows := maskBothWays(t, masker.WithScope(redact.Scope{Services: []string{"a"}, Times: model.TimeRange{End: 20}}),
-		otlp.FormatOTLP, model.Logs, payload)
+		model.Logs, payload)
 	for row, expected := range []string{redact.Mask, card, card} {
 		if body, _ := rows.FindValue(block.ColumnBody, row); body.String() != expected {
 			t.Errorf("row=%d has body=%s, expected %s", row, body, expected)
@@ -233,10 +234,11 @@ func TestEveryPartOfAnInstanceNameCountsAsAKeptIdentity(t *testing.T) {
 // A further pattern without a literal makes a Masker parse the fields without a candidate too.
 func TestCandidateIndexMissesNoMatch(t *testing.T) {
 	rules := []redact.Rule{cardRule, {Attribute: "x.key"}, {Pattern: `^pin-(?P<value>\d)`}, {Pattern: `(?i)(cvv)+=\d$`}}
-	indexed, parsing := compileRules(t, rules...), compileRules(t, append(rules, redact.Rule{Pattern: "[QZ]"})...)
+	indexed, parsing := compileRules(t, rules...), compileRules(t, append(rules, redact.Rule{Pattern: "[ZW]"})...)
 	words := []string{
 		"X_KEY", "x.key", "key", "pin-", "CvV=", "cvv=",
 		card, "4222222222222", "4111 1111 1111 1111", "3782%20822463%2010005", "4111\u2013 1111-1111.1111", "4222 2222 2222 2",
+		"NDExMTExMTExMTExMTExMQ==", "5.1051051051051e+15", "4.00000000006E12", `4111\u00a01111%25201111\t1111`,
 		"x", " ", "7", "%22", strings.Repeat("y", 30), strings.Repeat("y", 17),
 	}
 	texts := rapid.Map(rapid.SliceOfN(rapid.SampledFrom(words), 0, 4), func(words []string) block.Value {

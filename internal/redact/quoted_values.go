@@ -1,18 +1,20 @@
 package redact
 
 import (
-	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/tidwall/gjson"
 )
 
 // A report can quote the value of an attribute without its key, as in "Version 1.4.2 of checkout". An erasure therefore
-// collects some of the values that it masks by key, and masks those in documents too.
+// collects the values that it masks by key, and masks those in documents too.
 
-// The limits on the collected values of each attribute rule. The attributes that a report quotes without a key have few.
+// The limits on the collected values of an erasure, which the catalog holds.
 const (
-	MaxQuotedValueCount = 256
-	MaxQuotedValueBytes = 256
+	MaxQuotedValueCount = 16384
+	MaxQuotedValueBytes = 4096
+	MaxQuotedTotalBytes = 1 << 20
 	minQuotedValueBytes = 3
 )
 
@@ -22,13 +24,15 @@ type AttributeValue struct {
 	Text      string
 }
 
-// ValueCollector has the first MaxQuotedValueCount distinct values of each rule. The zero value is empty.
+// ValueCollector has what a Masker has found. The zero value is empty.
 type ValueCollector struct {
-	Values []AttributeValue
-	// HasOmittedValues is true if Values lacks one because of MaxQuotedValueCount or MaxQuotedValueBytes.
+	Values []AttributeValue // They are distinct.
+	// HasOmittedValues is true if Values lacks one because of a limit.
 	HasOmittedValues bool
-	counts           [MaxRuleCount]int
-	isSeen           map[string]bool
+	// MatchedRules has bit n if the rule with index n, which has a Pattern or a Value, has matched.
+	MatchedRules uint64
+	totalBytes   int
+	isSeen       map[string]bool
 }
 
 // WithCollector returns a Masker that adds to collector, and so is not safe for concurrent use.
@@ -38,57 +42,128 @@ func (m *Masker) WithCollector(collector *ValueCollector) *Masker {
 	return &result
 }
 
+// addValue adds text or, if that is a JSON object or array, its strings and numbers.
 func (c *ValueCollector) addValue(ruleIndex int, text []byte) {
-	if c == nil || len(text) < minQuotedValueBytes || c.isSeen[string(text)] {
+	switch {
+	case c == nil:
+	case len(text) > 0 && (text[0] == '{' || text[0] == '[') && len(text) <= MaxQuotedTotalBytes &&
+		gjson.ValidBytes(text):
+		c.addElements(ruleIndex, gjson.ParseBytes(text), 0)
+	default:
+		c.addText(ruleIndex, string(text))
+	}
+}
+
+func (c *ValueCollector) addElements(ruleIndex int, value gjson.Result, depth int) {
+	const maxDepth = 32
+	if value.Type != gjson.JSON || depth == maxDepth {
+		c.addText(ruleIndex, value.String())
 		return
 	}
-	if c.counts[ruleIndex] == MaxQuotedValueCount || len(text) > MaxQuotedValueBytes {
+	for _, element := range value.ForEach {
+		c.addElements(ruleIndex, element, depth+1)
+	}
+}
+
+func (c *ValueCollector) addText(ruleIndex int, text string) {
+	if !isQuotable(text) || c.isSeen[text] {
+		return
+	}
+	if len(c.Values) == MaxQuotedValueCount || len(text) > MaxQuotedValueBytes ||
+		c.totalBytes+len(text) > MaxQuotedTotalBytes {
 		c.HasOmittedValues = true
 		return
 	}
 	if c.isSeen == nil {
 		c.isSeen = map[string]bool{}
 	}
-	c.counts[ruleIndex]++
-	c.isSeen[string(text)], c.Values = true, append(c.Values, AttributeValue{ruleIndex, string(text)})
+	text = strings.Clone(text)
+	c.isSeen[text], c.Values, c.totalBytes = true, append(c.Values, AttributeValue{ruleIndex, text}),
+		c.totalBytes+len(text)
+}
+
+// isQuotable reports whether text, without its key, says anything about a value.
+func isQuotable(text string) bool {
+	return len(text) >= minQuotedValueBytes && !strings.Contains(text, maskPrefix) &&
+		text != "true" && text != "false" && text != "null"
 }
 
 // WithQuotedValues returns a Masker whose MaskProse and MaskJSON also mask values.
 func (m *Masker) WithQuotedValues(values []string) *Masker {
 	result := *m
-	result.quotedValues = sortValues(slices.Concat(m.quotedValues, values))
+	result.quotedValues = newValueSet(slices.Concat(m.quotedValues, values))
 	return &result
 }
 
-// sortValues puts the longest first. It removes those that are too short, or whose replacement would change a mask.
-func sortValues(values []string) []string {
-	values = slices.DeleteFunc(values, func(text string) bool {
-		return len(text) < minQuotedValueBytes || strings.Contains(text, maskPrefix) || strings.Contains(Mask, text)
-	})
-	slices.SortFunc(values, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(a, b)) })
+// valueSet is sorted results of foldText.
+type valueSet []string
+
+// newValueSet takes over values.
+func newValueSet(values []string) valueSet {
+	values = slices.DeleteFunc(values, func(text string) bool { return !isQuotable(text) })
+	for index, text := range values {
+		values[index] = foldText(text)
+	}
+	slices.Sort(values)
 	return slices.Compact(values)
+}
+
+// foldText puts ASCII letters in lower case, which keeps every offset.
+func foldText[Text string | []byte](text Text) string {
+	folded := []byte(string(text))
+	for index, character := range folded {
+		if 'A' <= character && character <= 'Z' {
+			folded[index] += 'a' - 'A'
+		}
+	}
+	return string(folded)
+}
+
+func (s valueSet) hasPrefix(prefix string) bool {
+	index, _ := slices.BinarySearch(s, prefix)
+	return index < len(s) && strings.HasPrefix(s[index], prefix)
+}
+
+// findEnd returns the end of the longest value that starts at start and ends with a word, or start.
+func (s valueSet) findEnd(text string, start int) int {
+	for rest := text[start:]; len(rest) >= minQuotedValueBytes; {
+		index, isEqual := slices.BinarySearch(s, rest)
+		if isEqual && !isInsideWord(text, start+len(rest)) {
+			return start + len(rest)
+		}
+		if index == 0 {
+			break
+		}
+		length := 0 // A shorter value in rest is also a prefix of its predecessor.
+		for previous := s[index-1]; length < min(len(previous), len(rest)-1) && previous[length] == rest[length]; {
+			length++
+		}
+		rest = rest[:length]
+	}
+	return start
 }
 
 func isAlphanumeric(character byte) bool { return isDigit(character) || character|0x20-'a' < 26 }
 
+// isInsideWord reports whether offset divides a word, or starts the fraction of a number.
 func isInsideWord(text string, offset int) bool {
-	return offset > 0 && offset < len(text) && isAlphanumeric(text[offset-1]) && isAlphanumeric(text[offset])
+	return offset > 0 && offset < len(text) && (isAlphanumeric(text[offset-1]) && isAlphanumeric(text[offset]) ||
+		offset > 1 && isDigit(text[offset-2]) && text[offset-1] == '.' && isDigit(text[offset]))
 }
 
-// replaceValues masks each occurrence of values that is not part of a longer word or number.
-func replaceValues(text string, values []string) string {
-	for _, value := range values {
-		for offset := 0; ; {
-			distance := strings.Index(text[offset:], value)
-			if distance < 0 {
-				break
-			}
-			start := offset + distance
-			end := start + len(value)
-			if offset = start + 1; !isInsideWord(text, start) && !isInsideWord(text, end) {
-				text, offset = text[:start]+Mask+text[end:], start+len(Mask)
-			}
+// appendQuotedRanges appends each occurrence of a quoted value that is not part of a longer word or number.
+func (m *Masker) appendQuotedRanges(ranges []byteRange, text []byte) []byteRange {
+	if len(m.quotedValues)+len(m.documentValues) == 0 {
+		return ranges
+	}
+	folded := foldText(text)
+	for start := range len(folded) {
+		if isInsideWord(folded, start) {
+			continue
+		}
+		if end := max(m.quotedValues.findEnd(folded, start), m.documentValues.findEnd(folded, start)); end > start {
+			ranges = append(ranges, byteRange{start, end})
 		}
 	}
-	return text
+	return ranges
 }

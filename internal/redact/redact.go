@@ -16,6 +16,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/dfa"
 	"github.com/epochstore/epochstore/internal/model"
@@ -56,11 +58,15 @@ type Masker struct {
 	patterns      []pattern
 	attributeKeys []string
 	// terms has one for each pattern and attribute key, unless lacksTerms.
-	terms        []term
-	lacksTerms   bool
-	quotedValues []string        // See sortValues.
-	collector    *ValueCollector // Optional.
-	scope        Scope
+	terms      []term
+	lacksTerms bool
+	// quotedValues are those of an erasure, and documentValues those of the current document.
+	quotedValues, documentValues valueSet
+	collector                    *ValueCollector // Optional.
+	tenantRules                  *Masker         // Optional. See WithTenantRules.
+	scope                        Scope
+	isProse                      bool // See MaskProse.
+	isUntruncated                bool // See MaskNote.
 }
 
 type pattern struct {
@@ -68,6 +74,8 @@ type pattern struct {
 	automaton  *dfa.Automaton // It accepts at least the texts with a match. Nil if it would be too large.
 	groups     []int          // The groups to mask.
 	needsLuhn  bool
+	program    *syntax.Prog
+	ruleIndex  int
 }
 
 // NewKey returns a random key for Compile.
@@ -88,25 +96,30 @@ func Compile(rules []Rule, key []byte) (*Masker, error) {
 	}
 	m := &Masker{key: slices.Clone(key)}
 	for index, rule := range rules {
+		patternCount := len(m.patterns)
 		if err := m.addRule(rule); err != nil {
 			return nil, model.Errorf(model.CodeInvalidArgument, "rules[%d]: %v", index, err)
+		}
+		if len(m.patterns) > patternCount {
+			m.patterns[patternCount].ruleIndex = index
 		}
 	}
 	return m, nil
 }
 
 func (m *Masker) addRule(rule Rule) error {
-	attribute, value := strings.TrimSpace(rule.Attribute), strings.TrimSpace(rule.Value)
+	attribute, value := strings.TrimSpace(rule.Attribute), TrimValue(rule.Value)
 	hasExpression := rule.Pattern != "" || rule.Luhn
 	switch {
 	case max(len(rule.Name), len(rule.Pattern), len(rule.Value), len(rule.Attribute)) > MaxRuleBytes:
 		return fmt.Errorf("name, pattern, value or attribute exceeds limit_bytes=%d", MaxRuleBytes)
 	case attribute != "" && (hasExpression || value != ""), value != "" && hasExpression:
 		return errors.New("a rule has only one of attribute, value, and pattern or luhn")
-	case !utf8.ValidString(value):
+	case !utf8.ValidString(rule.Value):
 		return errors.New("value is not valid UTF-8")
 	case attribute != "":
-		return m.addAttribute(attribute)
+		m.attributeKeys = append(m.attributeKeys, attribute)
+		m.addTerm(attribute[strings.LastIndexAny(attribute, "._-")+1:]) // The rest can be the keys of enclosing maps.
 	case value != "":
 		return m.addPattern(buildValuePattern(value), false)
 	case rule.Pattern != "":
@@ -116,20 +129,6 @@ func (m *Masker) addRule(rule Rule) error {
 	default:
 		return errors.New("expected pattern, luhn, value or attribute")
 	}
-	return nil
-}
-
-func (m *Masker) addAttribute(key string) error {
-	lastPart := key[strings.LastIndexAny(key, "._-")+1:] // The rest can be the keys of enclosing maps.
-	fieldPattern, _, err := compilePattern(buildFieldPattern(key))
-	if err != nil {
-		return err
-	}
-	// The automaton of the whole pattern would be too large.
-	filter, _ := syntax.Parse(`(?i)`+regexp.QuoteMeta(lastPart)+`(?:\\*"|=)`, syntax.Perl) // fieldPattern has the same text.
-	fieldPattern.automaton = dfa.Compile(filter)
-	m.attributeKeys, m.patterns = append(m.attributeKeys, key), append(m.patterns, fieldPattern)
-	m.addTerm(lastPart)
 	return nil
 }
 
@@ -153,6 +152,7 @@ func compilePattern(text string) (result pattern, _ *syntax.Regexp, _ error) {
 	if err != nil || len(program.Inst) > maxInstructionCount {
 		return result, nil, fmt.Errorf("pattern compiles to more than instruction_limit=%d", maxInstructionCount)
 	}
+	result.program = program
 	if result.expression = regexp.MustCompile(text); result.expression.MatchString("") {
 		return result, nil, errors.New("pattern matches the empty text")
 	}
@@ -169,6 +169,15 @@ func compilePattern(text string) (result pattern, _ *syntax.Regexp, _ error) {
 
 // HasAttributeRule reports whether a rule selects values by their key, so that MaskText finds them only beside that.
 func (m *Masker) HasAttributeRule() bool { return m != nil && len(m.attributeKeys) > 0 }
+
+// HashKey returns a hash that is equal for the spellings of the key of an attribute rule.
+func HashKey(key string) uint64 {
+	folded := []byte(strings.TrimSpace(key))
+	for index, character := range folded {
+		folded[index] = foldKeyByte(character)
+	}
+	return xxh3.Hash(folded)
+}
 
 // MatchesKey reports whether the whole value of the attribute with key is masked.
 func (m *Masker) MatchesKey(key string) bool { return m != nil && matchesKey(m.attributeKeys, key) }

@@ -1,11 +1,13 @@
 package redact
 
 import (
+	"bytes"
+	"encoding/json"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // Scope limits MaskBlock and MaskPayload to some records. A zero field selects all.
@@ -13,6 +15,13 @@ type Scope struct {
 	Signals  []model.Signal
 	Services []string
 	Times    model.TimeRange
+	// UnmaskedUntil is the time until which a query can have read an unmasked record of the scope. See ForResult.
+	UnmaskedUntil int64
+	// HasAllValues is true if the quoted values are all that the attribute rules have selected in the scope.
+	HasAllValues bool
+
+	receiveTime int64 // Of a log record without a time.
+	isResult    bool  // See ForResult.
 }
 
 // WithScope returns a Masker with the rules of m for the records in scope.
@@ -25,48 +34,73 @@ func (m *Masker) WithScope(scope Scope) *Masker {
 	return &result
 }
 
+// WithReceiveTime returns a Masker for a payload that is decoded with that otlp.Options.ReceiveTime.
+func (m *Masker) WithReceiveTime(timeNanos int64) *Masker {
+	result := *m
+	result.scope.receiveTime = timeNanos
+	return &result
+}
+
+// ForResult returns the Masker of the series that a query has returned at timeNanos, or nil if it has read no unmasked
+// record of a limited scope. That Masker skips a series whose job is another service, and the values of attributes that
+// no record of the scope has had.
+func (m *Masker) ForResult(timeNanos int64) *Masker {
+	switch scope := &m.scope; {
+	case len(scope.Signals) == 0 && scope.hasAllRecords():
+		return m
+	case timeNanos >= scope.UnmaskedUntil || scope.UnmaskedUntil == 0:
+		return nil
+	default:
+		return m.WithScope(Scope{Services: scope.Services, HasAllValues: scope.HasAllValues, isResult: true})
+	}
+}
+
+// CanBeQuotedBy reports whether a report can quote a record of the scope: it names the service of each.
+func (m *Masker) CanBeQuotedBy(report []byte) bool {
+	return len(m.scope.Services) == 0 || slices.ContainsFunc(m.scope.Services, func(service string) bool {
+		encodedName, _ := json.Marshal(service) //nolint:errchkjson // A string always encodes.
+		return bytes.Contains(report, encodedName[1:len(encodedName)-1])
+	})
+}
+
+// isOutsideResultScope reports whether the value of a selected label is from no record of the scope.
+func (m *Masker) isOutsideResultScope(value []byte) bool {
+	if !m.scope.isResult || !m.scope.HasAllValues || !isQuotable(string(value)) {
+		return false
+	}
+	_, isCollected := slices.BinarySearch(m.quotedValues, foldText(value))
+	return !isCollected
+}
+
 // HasSignal reports whether records of signal can be in the scope.
 func (s *Scope) HasSignal(signal model.Signal) bool {
 	return len(s.Signals) == 0 || slices.Contains(s.Signals, signal)
 }
 
-func (s *Scope) hasAllRecords() bool {
-	return len(s.Services) == 0 && (s.Times == model.TimeRange{} || s.Times == model.AllTime)
+func (s *Scope) hasAllRecords() bool { return len(s.Services) == 0 && s.hasAllTimes() }
+
+func (s *Scope) hasAllTimes() bool { return s.Times == model.TimeRange{} || s.Times == model.AllTime }
+
+func (s *Scope) hasService(service []byte) bool {
+	return len(s.Services) == 0 || slices.Contains(s.Services, string(service))
 }
 
-func (s *Scope) hasService(origin []byte) bool {
-	return len(s.Services) == 0 || slices.Contains(s.Services, string(block.GetOriginService(origin)))
+// hasJob is hasService for the label job. In a result, that can be absent or have a namespace.
+func (s *Scope) hasJob(job []byte) bool {
+	if len(job) == 0 {
+		return s.isResult || s.hasService([]byte(semconv.UnknownService))
+	}
+	_, service, _ := bytes.Cut(job, []byte("/"))
+	return s.hasService(job) || s.isResult && s.hasService(service)
 }
 
-func (s *Scope) hasTime(timeNanos int64) bool {
-	return s.Times == model.TimeRange{} || s.Times.Contains(timeNanos)
-}
+func (s *Scope) hasTime(timeNanos int64) bool { return s.hasAllTimes() || s.Times.Contains(timeNanos) }
 
 func (s *Scope) selectRows(source *block.Block) []bool {
 	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 	isSelected := make([]bool, source.RowCount)
 	for row, timeNanos := range source.GetTimes() {
-		isSelected[row] = s.hasTime(timeNanos) && s.hasService(origins.GetBytes(row))
+		isSelected[row] = s.hasTime(timeNanos) && s.hasService(block.GetOriginService(origins.GetBytes(row)))
 	}
 	return isSelected
-}
-
-// hasRecordOf reports whether payload can have a record in the scope.
-func (s *Scope) hasRecordOf(format otlp.Format, signal model.Signal, payload []byte) bool {
-	if s.hasAllRecords() {
-		return true
-	}
-	const receiveTime = -1 // Marks the records without a time.
-	batch, err := otlp.Decode(payload, otlp.Options{Format: format, Signal: signal, ReceiveTime: receiveTime})
-	if err != nil {
-		return true
-	}
-	defer batch.Release()
-	canBeInRange := func(timeNanos int64) bool { return timeNanos == receiveTime || s.hasTime(timeNanos) }
-	for rows := range batch.Records.OriginRows() {
-		if s.hasService(rows.Origin) && slices.ContainsFunc(rows.Times, canBeInRange) {
-			return true
-		}
-	}
-	return batch.RejectedCount > 0
 }

@@ -3,17 +3,20 @@ package redact
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf16"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // buildValuePattern returns the pattern of Rule.Value.
 func buildValuePattern(value string) string {
 	const minSeparatedDigitCount = 10
 	quotedSeparators, digits := make([]string, len(separators)), value
-	for index, separator := range separators {
+	for index, separator := range slices.Sorted(slices.Values(separators)) { // The parser merges adjacent prefixes.
 		quotedSeparators[index], digits = regexp.QuoteMeta(separator), strings.ReplaceAll(digits, separator, "")
 	}
 	isNumber := len(digits) >= minSeparatedDigitCount && len(digits) <= maxCardDigitCount &&
@@ -22,11 +25,28 @@ func buildValuePattern(value string) string {
 		separator := fmt.Sprintf("(?:%s){0,%d}", strings.Join(quotedSeparators, "|"), maxSeparatorCount)
 		return strings.Join(strings.Split(digits, ""), separator)
 	}
-	pattern := []byte("(?i)")
-	for _, character := range value {
-		pattern = fmt.Appendf(pattern, "(?:%s)", strings.Join(listSpellings(character), "|"))
+	var forms []string
+	for _, form := range slices.Compact([]string{norm.NFC.String(value), value, norm.NFD.String(value)}) {
+		var pattern []byte
+		for _, character := range form {
+			if pattern = fmt.Appendf(pattern, "(?:%s)",
+				strings.Join(listSpellings(character), "|")); isInvisible(character) {
+				pattern = append(pattern, '?')
+			}
+		}
+		forms = append(forms, string(pattern))
 	}
-	return string(pattern)
+	return "(?i)" + strings.Join(forms, "|")
+}
+
+// isInvisible reports a format character, such as a byte order mark or one that a copy from a web page has added.
+func isInvisible(character rune) bool { return unicode.Is(unicode.Cf, character) }
+
+// TrimValue removes the characters around a Rule.Value that nobody sees.
+func TrimValue(value string) string {
+	return strings.TrimFunc(value, func(character rune) bool {
+		return unicode.IsSpace(character) || isInvisible(character)
+	})
 }
 
 // listSpellings returns patterns for character as itself, percent-encoded, and escaped in JSON at any depth.
@@ -55,23 +75,4 @@ func listSpellings(character rune) []string {
 			return spellings
 		}
 	}
-}
-
-// buildFieldPattern returns the pattern of the value of key within text: in JSON, also escaped or with the parts of key
-// as nested objects, and as key=value in logfmt or a URL.
-func buildFieldPattern(key string) string {
-	const quotedText, escapedText = `"(?P<value>(?:[^"\\]|\\.)*)"`, `\\+"(?P<value>[^"]*?)\\+"`
-	const maxContainerDepth = 4
-	container := `[{\[][^{}\[\]]*[}\]]`
-	for range maxContainerDepth - 1 {
-		container = `[{\[](?:[^{}\[\]]|` + container + `)*[}\]]`
-	}
-	parts := regexp.MustCompile(`[._-]`).Split(key, -1)
-	for index := range parts {
-		parts[index] = regexp.QuoteMeta(parts[index])
-	}
-	jsonKey := `"` + strings.Join(parts, `(?:[._-]|"\s*:\s*\{(?:[^{}]*,)?\s*")`) + `\\*"\s*:\s*`
-	assignedKey := `(?:^|[^\w.-])` + strings.Join(parts, `[._-]`) + `=`
-	return `(?i)` + jsonKey + `(?:` + quotedText + `|` + escapedText + `|(?P<value>` + container + `|[^\s,"\\{}\[\]]+))|` +
-		assignedKey + `(?:` + quotedText + `|` + escapedText + `|'(?P<value>[^']*)'|(?P<value>[^\s"'\\&,;=~][^\s"\\&,;]*))`
 }

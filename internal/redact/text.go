@@ -28,7 +28,7 @@ func (m *Masker) MaskString(text string) string {
 	return text
 }
 
-// MaskText replaces what the pattern and card rules find with Mask. It returns text itself if they find nothing.
+// MaskText replaces what the rules find with Mask. It returns text itself if they find nothing.
 func (m *Masker) MaskText(text []byte) (maskedText []byte, isChanged bool) {
 	return m.maskText(text, false)
 }
@@ -59,16 +59,46 @@ func (m *Masker) maskText(text []byte, isIdentifier bool) (maskedText []byte, is
 
 // findRanges returns the ascending, disjoint ranges to mask. They exclude the masks that text has.
 func (m *Masker) findRanges(text []byte) (ranges []byteRange) {
-	if m.findsCards && len(text) >= minCardDigitCount {
-		ranges = appendCardRanges(ranges, text)
-	}
-	for index := range m.patterns {
-		ranges = m.patterns[index].appendRanges(ranges, text)
+	if ranges = m.appendFieldRanges(m.appendMatchRanges(nil, text), text); m.isProse {
+		ranges = m.appendProseRanges(ranges, text)
 	}
 	if len(ranges) == 0 {
 		return nil
 	}
 	return subtractMasks(mergeRanges(ranges), text)
+}
+
+// appendMatchRanges appends what the rules other than those of attributes find.
+func (m *Masker) appendMatchRanges(ranges []byteRange, text []byte) []byteRange {
+	if m.findsCards && len(text) >= minCardDigitCount {
+		ranges = appendEncodedCardRanges(appendCardRanges(ranges, text), text)
+	}
+	for index := range m.patterns {
+		rangeCount := len(ranges)
+		if ranges = m.patterns[index].appendRanges(ranges, text); m.collector != nil && len(ranges) > rangeCount {
+			m.collector.MatchedRules |= 1 << m.patterns[index].ruleIndex
+		}
+	}
+	return ranges
+}
+
+func (m *Masker) appendFieldRanges(ranges []byteRange, text []byte) []byteRange {
+	if len(m.attributeKeys) == 0 || !m.isProse && !bytes.ContainsAny(text, `=:%\`) {
+		return ranges
+	}
+	return append(ranges, m.findFieldRanges(text)...)
+}
+
+func (m *Masker) findFieldRanges(text []byte) (ranges []byteRange) {
+	scanner := fieldScanner{keys: m.attributeKeys, isProse: m.isProse}
+	scanner.visitValue = func(keyIndex int, value []byte, location byteRange) {
+		// The operand of a condition need not be a stored value.
+		if ranges = append(ranges, location); !m.isProse {
+			m.collector.addValue(keyIndex, value)
+		}
+	}
+	scanner.scan(newLayer(text))
+	return ranges
 }
 
 func (p *pattern) appendRanges(ranges []byteRange, text []byte) []byteRange {
@@ -137,34 +167,32 @@ func findMask(text []byte, offset int) byteRange {
 
 func isMask(text []byte) bool { return len(text) > 0 && findMask(text, 0) == byteRange{0, len(text)} }
 
-// replaceRanges puts quotes around the mask of a value that is no string in a JSON object, which therefore stays valid.
+// replaceRanges replaces a whole JSON value that is no string by a string, so that the JSON stays valid.
 func (m *Masker) replaceRanges(text []byte, ranges []byteRange, isIdentifier bool) []byte {
-	result := make([]byte, 0, len(text)+len(Mask))
-	isJSON := !isIdentifier && bytes.HasPrefix(bytes.TrimSpace(text), []byte(`{"`))
-	offset, isInString := 0, false
+	var literals []jsonLiteral
+	if !isIdentifier && bytes.ContainsAny(text, `:=[%`) {
+		scanner := fieldScanner{keys: m.attributeKeys, isProse: m.isProse}
+		scanner.visitLiteral = func(literal jsonLiteral) { literals = append(literals, literal) }
+		scanner.scan(newLayer(text))
+		slices.SortFunc(literals, func(a, b jsonLiteral) int { return cmp.Or(a.start-b.start, b.end-a.end) })
+	}
+	result, offset := make([]byte, 0, len(text)+len(Mask)), 0
 	for _, current := range ranges {
-		precedingText, value := text[offset:current.start], text[current.start:current.end]
-		result, offset = append(result, precedingText...), current.end
-		if isInString = isJSON && isInString != hasOddQuoteCount(precedingText); isJSON && !isInString &&
-			(len(bytes.Trim(value, "0123456789")) == 0 || bytes.HasSuffix(bytes.TrimSpace(precedingText), []byte(":"))) {
-			result = append(result, `"`+Mask+`"`...)
-		} else {
-			result = m.appendMask(result, value, isIdentifier)
+		if current.start = max(current.start, offset); current.start >= current.end {
+			continue
 		}
+		for len(literals) > 0 && (literals[0].end <= current.start || literals[0].start < offset) {
+			literals = literals[1:]
+		}
+		quote := ""
+		if len(literals) > 0 && literals[0].start <= current.start && current.end <= literals[0].end {
+			current, quote = literals[0].byteRange, literals[0].quote
+		}
+		result = append(append(result, text[offset:current.start]...), quote...)
+		result, offset = append(m.appendMask(result, text[current.start:current.end], isIdentifier), quote...),
+			current.end
 	}
 	return append(result, text[offset:]...)
-}
-
-func hasOddQuoteCount(text []byte) (isOdd bool) {
-	for index := 0; index < len(text); index++ {
-		switch text[index] {
-		case '\\':
-			index++
-		case '"':
-			isOdd = !isOdd
-		}
-	}
-	return isOdd
 }
 
 func (m *Masker) appendMask(buffer, value []byte, isIdentifier bool) []byte {

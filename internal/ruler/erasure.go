@@ -2,8 +2,13 @@ package ruler
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
@@ -12,21 +17,33 @@ import (
 )
 
 // MaskState masks the body of a record of a group. Labels get the masks of the series from which they come, so an alert
-// continues. It returns encodedState itself if nothing changes.
-func MaskState(masker *redact.Masker, encodedState []byte) (_ []byte, isChanged bool, _ error) {
+// continues. With masksDefinitions, it also masks what is from the rule file. It returns encodedState itself if nothing
+// changes.
+func MaskState(masker *redact.Masker, encodedState []byte, masksDefinitions bool) (_ []byte, isChanged bool, _ error) {
 	var state groupState
 	if err := wire.Unmarshal(encodedState, &state); err != nil {
 		return nil, false, err
 	}
 	unmaskedState := wire.Marshal(state) // Its encoding can differ from that of another release.
-	masker = masker.WithScope(redact.Scope{})
-	state.StaleMarkers, _ = masker.MaskPayload(otlp.FormatRemoteWrite1, model.Metrics, state.StaleMarkers)
+	getMasker := func(timeMillis int64) *redact.Masker { return masker.ForResult(timeMillis * int64(time.Millisecond)) }
+	const unknownTime = 0 // Of an earlier evaluation.
+	state.StaleMarkers, _ = getMasker(unknownTime).MaskPayload(otlp.FormatRemoteWrite1, model.Metrics,
+		state.StaleMarkers)
 	for index := range state.Rules {
-		rule := &state.Rules[index]
-		rule.Samples, _ = masker.MaskPayload(otlp.FormatRemoteWrite1, model.Metrics, rule.Samples)
-		rule.Key, rule.Query, rule.Error = masker.MaskIdentifier(rule.Key), masker.MaskString(rule.Query), masker.MaskProse(rule.Error)
+		rule, samplesTime := &state.Rules[index], state.Time
 		for index := range rule.Alerts {
-			rule.Alerts[index].maskValues(masker)
+			current := &rule.Alerts[index]
+			if current.maskValues(getMasker(current.LastTrueAt)); current.ResolvedAt == 0 {
+				samplesTime = min(samplesTime, current.LastTrueAt)
+			}
+		}
+		if rule.Error != "" {
+			rule.Error, samplesTime = getMasker(state.Time).MaskProse(rule.Error), unknownTime
+		}
+		rule.Samples, _ = getMasker(samplesTime).MaskPayload(otlp.FormatRemoteWrite1, model.Metrics, rule.Samples)
+		if masksDefinitions {
+			rule.Key, rule.Query = getMasker(state.Time).MaskIdentifier(rule.Key),
+				getMasker(state.Time).MaskProse(rule.Query)
 		}
 	}
 	if maskedState := wire.Marshal(state); !bytes.Equal(maskedState, unmaskedState) {
@@ -35,6 +52,7 @@ func MaskState(masker *redact.Masker, encodedState []byte) (_ []byte, isChanged 
 	return encodedState, false, nil
 }
 
+// maskValues accepts a nil masker.
 func (a *alert) maskValues(masker *redact.Masker) {
 	maskedLabels, _ := masker.MaskLabels(a.Labels)
 	for name, text := range a.Annotations {
@@ -51,6 +69,50 @@ func (a *alert) maskValues(masker *redact.Masker) {
 	a.Labels = maskedLabels
 }
 
+// continueMaskedAlerts returns previous with a copy of each alert that is in active with more or fewer masks in its
+// labels. The copy has those labels, so the alert keeps its start. The original then ends like any other.
+func continueMaskedAlerts(maskers []*redact.Masker, previous []alert, active map[string]*alert) []alert {
+	formatMaskedKey := func(current *alert) string {
+		maskedLabels := current.Labels
+		for _, masker := range maskers {
+			maskedLabels, _ = masker.WithScope(redact.Scope{}).MaskLabels(maskedLabels)
+		}
+		return labels.FromMap(maskedLabels).String()
+	}
+	isKnown, endedAlerts := map[string]bool{}, map[string]alert{}
+	for _, earlier := range previous {
+		if key := formatAlertKey(&earlier); len(maskers) > 0 && earlier.ResolvedAt == 0 {
+			if isKnown[key] = true; active[key] == nil {
+				endedAlerts[formatMaskedKey(&earlier)] = earlier
+			}
+		}
+	}
+	previous = slices.Clip(previous) // It is immutable.
+	for key, current := range active {
+		if len(endedAlerts) == 0 || isKnown[key] {
+			continue
+		}
+		if earlier, exists := endedAlerts[formatMaskedKey(current)]; exists {
+			earlier.Labels = current.Labels
+			previous = append(previous, earlier)
+		}
+	}
+	return previous
+}
+
+// listMaskers returns those of the rules and of the running erasures of the tenant.
+func (e *evaluation) listMaskers(ctx context.Context) (maskers []*redact.Masker, err error) {
+	if masker := e.options.Control.State().GetMasker(e.group.tenant); masker != nil {
+		maskers = append(maskers, masker)
+	}
+	erasureMaskers, release, err := e.options.AcquireErasureMaskers(ctx, e.group.tenant)
+	if err != nil {
+		return nil, err
+	}
+	release()
+	return append(maskers, erasureMaskers...), nil
+}
+
 // ReloadMaskedGroups restarts the groups of tenant whose last result in memory has a value of masker, so that they load
 // its masked record. It returns nil once there is none.
 func (s *Service) ReloadMaskedGroups(tenant string, masker *redact.Masker) error {
@@ -65,7 +127,7 @@ func (s *Service) ReloadMaskedGroups(tenant string, masker *redact.Masker) error
 	groupCount := 0
 	for _, running := range runners {
 		if state := running.progress.Load().state; state != nil {
-			if _, isChanged, _ := MaskState(masker, wire.Marshal(state)); isChanged {
+			if _, isChanged, _ := MaskState(masker, wire.Marshal(state), true); isChanged {
 				running.cancel()
 				groupCount++
 			}

@@ -2,12 +2,15 @@ package ruler
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/recordlog"
 	"github.com/epochstore/epochstore/internal/redact"
+	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -20,7 +23,8 @@ func TestMaskedStateKeepsAlertsAndSeriesDistinctAndEqual(t *testing.T) {
 	}
 	samples, _ := encodeSamples(buildAlertSamples(alerts, 1))
 	masker, _ := redact.Compile([]redact.Rule{{Attribute: "user"}}, []byte("key"))
-	data, isChanged, err := MaskState(masker, wire.Marshal(groupState{StaleMarkers: samples, Rules: []ruleState{{Samples: samples, Alerts: alerts}}}))
+	data, isChanged, err := MaskState(masker, wire.Marshal(groupState{StaleMarkers: samples,
+		Rules: []ruleState{{Samples: samples, Alerts: alerts}}}), true)
 	if err != nil || !isChanged || bytes.Contains(data, []byte("secret")) {
 		t.Fatalf("MaskState returned %q, %v, %v, expected no value", data, isChanged, err)
 	}
@@ -30,7 +34,59 @@ func TestMaskedStateKeepsAlertsAndSeriesDistinctAndEqual(t *testing.T) {
 		rule.Alerts[0].Labels["user"] == rule.Alerts[1].Labels["user"] {
 		t.Errorf("alerts=%+v are equal, or have other labels than samples=%q", rule.Alerts, rule.Samples)
 	}
-	if _, isChanged, _ := MaskState(masker, data); isChanged {
+	if _, isChanged, _ := MaskState(masker, data, true); isChanged {
 		t.Error("a second pass changed the state")
+	}
+}
+
+func TestLimitedErasureMasksOnlyTheAlertsOfItsRecords(t *testing.T) {
+	const maskedAtMillis = 1000
+	masker, _ := redact.Compile([]redact.Rule{{Attribute: "merchant.id"}}, []byte("key"))
+	masker = masker.WithQuotedValues([]string{"merchant-11"}).WithScope(redact.Scope{
+		Services: []string{"checkout"}, UnmaskedUntil: maskedAtMillis * 1e6, HasAllValues: true,
+	})
+	for _, testCase := range []struct {
+		job, value     string
+		timeMillis     int64
+		expectedChange bool
+	}{
+		{"checkout", "merchant-11", maskedAtMillis - 1, true},
+		{"shop/checkout", "merchant-11", maskedAtMillis - 1, true},
+		{"", "merchant-11", maskedAtMillis - 1, true},
+		{"ledger", "merchant-11", maskedAtMillis - 1, false},
+		{"", "merchant-77", maskedAtMillis - 1, false},
+		{"", "merchant-11", maskedAtMillis, false}, // Its rows are outside the scope, or they would be masked.
+	} {
+		alerts := []alert{{Labels: map[string]string{"job": testCase.job, "merchant_id": testCase.value},
+			LastTrueAt: testCase.timeMillis}}
+		samples, _ := encodeSamples(buildAlertSamples(alerts, testCase.timeMillis))
+		state := groupState{Time: testCase.timeMillis, Rules: []ruleState{{Samples: samples, Alerts: alerts}}}
+		data, isChanged, err := MaskState(masker, wire.Marshal(state), true)
+		if err != nil || isChanged != testCase.expectedChange ||
+			bytes.Contains(data, []byte(testCase.value)) == isChanged {
+			t.Errorf("case=%+v gives state=%q, is_changed=%v and error=%v", testCase, data, isChanged, err)
+		}
+	}
+}
+
+func TestAlertKeepsItsStartWhenItsLabelGetsOrLosesAMask(t *testing.T) {
+	masker, _ := redact.Compile([]redact.Rule{{Attribute: "user"}}, []byte("key"))
+	plainLabels, otherLabels := map[string]string{"user": "a"}, map[string]string{"user": "b"}
+	maskedLabels, _ := masker.MaskLabels(plainLabels)
+	for _, testCase := range []struct {
+		before, after    map[string]string
+		expectedActiveAt int64
+	}{{plainLabels, maskedLabels, 1}, {maskedLabels, plainLabels, 1}, {plainLabels, plainLabels, 1},
+		{otherLabels, maskedLabels, 9}} {
+		current := &alert{Labels: testCase.after}
+		active := map[string]*alert{formatAlertKey(current): current}
+		previous := continueMaskedAlerts([]*redact.Masker{masker},
+			[]alert{{Labels: testCase.before, ActiveAt: 1, FiredAt: 1}}, active)
+		alerts := slices.DeleteFunc(advanceAlerts(&rulefile.Rule{}, previous, active, 9, releaseAlerts),
+			func(other alert) bool { return other.ResolvedAt != 0 })
+		if len(alerts) != 1 || alerts[0].ActiveAt != testCase.expectedActiveAt ||
+			!maps.Equal(alerts[0].Labels, testCase.after) {
+			t.Errorf("case=%+v gives the unresolved alerts=%+v", testCase, alerts)
+		}
 	}
 }

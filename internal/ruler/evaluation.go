@@ -132,6 +132,11 @@ func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, sam
 	if err != nil {
 		return nil, err
 	}
+	maskers, err := e.listMaskers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	previous = continueMaskedAlerts(maskers, previous, active)
 	finder := lateOriginFinder{evaluation: e, rule: rule}
 	alerts := advanceAlerts(rule, previous, active, e.time.UnixMilli(), func(unresolved []*alert) {
 		err = finder.holdAlerts(ctx, unresolved)

@@ -26,6 +26,7 @@ import (
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/recordlog"
+	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -44,6 +45,8 @@ type Options struct {
 	PromQL    *promquery.Engine
 	LogQL     *logql.Engine
 	Coverage  *coverage.Service
+	// AcquireErasureMaskers is erasure.Service.AcquireMaskers.
+	AcquireErasureMaskers func(ctx context.Context, tenant string) (_ []*redact.Masker, release func(), _ error)
 	// MemoryBytes limits the last results of one tenant's groups on this node.
 	MemoryBytes int64
 	Registerer  prometheus.Registerer

@@ -30,6 +30,17 @@ var streamAttributes = []struct {
 	{ServiceInstanceID, []string{"service_instance_id", "instance"}},
 }
 
+// ListStreamLabels returns the labels from which DeriveStreamAttributes can take the attribute with key, in order of
+// precedence. The result is immutable.
+func ListStreamLabels(key string) []string {
+	for _, attribute := range streamAttributes {
+		if attribute.key == key {
+			return attribute.labels
+		}
+	}
+	return nil
+}
+
 // DeriveStreamAttributes calls visit with the resource attributes that the labels of a Loki stream imply. getLabel
 // returns "" for an absent label. The host and instance labels of a pod's stream describe its collector or container,
 // so they are not used.

@@ -3,6 +3,7 @@ package erasureapi
 
 import (
 	"fmt"
+	"math/bits"
 	"net/http"
 	"slices"
 	"strconv"
@@ -102,7 +103,7 @@ func (h handlers) previewErasure(writer http.ResponseWriter, request *http.Reque
 	response := client.ErasurePreview{
 		MatchedRows: map[string]int64{}, MatchedParts: preview.MatchedParts, IdentityRows: preview.IdentityRows,
 		ScannedParts: preview.ScannedParts, ScannedBytes: preview.ScannedBytes, LostParts: preview.LostParts,
-		Snapshots: preview.Snapshots,
+		Snapshots: preview.Snapshots, UnmatchedRules: listRuleIndexes(preview.UnmatchedRules),
 	}
 	for _, signal := range model.Signals {
 		response.MatchedRows[signal.String()] = preview.MatchedRows[signal]
@@ -153,6 +154,14 @@ func (h handlers) writeErasure(writer http.ResponseWriter, id uint64) error {
 	return api.WriteJSON(writer, http.StatusOK, h.describeErasure(&entry))
 }
 
+// listRuleIndexes returns the indexes of the bits of rules.
+func listRuleIndexes(rules uint64) (indexes []int) {
+	for ; rules != 0; rules &= rules - 1 {
+		indexes = append(indexes, bits.TrailingZeros64(rules))
+	}
+	return indexes
+}
+
 // formatBound returns the zero time for absentValue.
 func formatBound(timeNanos, absentValue int64) time.Time {
 	if timeNanos == absentValue {
@@ -190,13 +199,23 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 			"a rule matches a rule file, which is never masked; edit that file, and repeat the erasure")
 	}
 	if entry.HasOmittedValues {
-		result.Remaining = append(result.Remaining, fmt.Sprintf("the attributes exceed value_count=%d or size_bytes=%d, so "+
-			"reports, incidents and audit records can quote a value without its key; the rows are masked",
-			redact.MaxQuotedValueCount, redact.MaxQuotedValueBytes))
+		result.Remaining = append(result.Remaining,
+			fmt.Sprintf("the attributes exceed value_count=%d, total_bytes=%d or "+
+				"size_bytes=%d, so reports, incidents and audit records can quote a value without its key; "+
+				"the rows are masked",
+				redact.MaxQuotedValueCount, redact.MaxQuotedTotalBytes, redact.MaxQuotedValueBytes))
+	}
+	if entry.LacksEarlierValues && entry.Phase == catalog.ErasureComplete {
+		result.Remaining = append(result.Remaining,
+			"an earlier erasure has masked rows with one of the attributes and "+
+				"ended early, so notes and audit records can quote their values without the key; erase those by value")
+	}
+	if entry.Phase == catalog.ErasureComplete {
+		result.UnmatchedRules = listRuleIndexes(entry.UnmatchedRules)
 	}
 	if entry.LostParts > 0 {
 		result.Remaining = append(result.Remaining, fmt.Sprintf("part_count=%d have no copy in the cluster; wipe the "+
-			"disks that were declared lost, or repeat the erasure if one returns", entry.LostParts))
+			"disks that were declared lost, or repeat the erasure if a disk or an object returns", entry.LostParts))
 	}
 	if entry.Phase == catalog.ErasureComplete && len(result.Remaining) > 0 {
 		result.State = client.ErasureIncomplete

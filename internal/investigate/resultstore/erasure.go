@@ -8,19 +8,24 @@ import (
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
-// MaskValue masks the value that the record of a result has in the column with the given name.
-func MaskValue(masker *redact.Masker, column string, value []byte) (_ []byte, isChanged bool, _ error) {
+// MaskValue masks the value that the record of a result has in the column with the given name. body is the unmasked
+// value of that record in block.ColumnBody, which tells where the summary in its entry is from.
+func MaskValue(masker *redact.Masker, column string, value, body []byte) (_ []byte, isChanged bool, _ error) {
+	if column != entryField && column != block.ColumnBody {
+		return value, false, nil
+	}
+	if len(body) == 0 || body[0] != recordVersion {
+		return nil, false, model.Errorf(model.CodeCorrupt, "an investigation does not have record_version=%d",
+			recordVersion)
+	}
+	data, err := s2.Decode(nil, body[1:])
 	switch {
+	case err != nil:
+		return nil, false, model.Errorf(model.CodeCorrupt, "an investigation has a malformed record")
+	case !masker.CanBeQuotedBy(data):
 	case column == entryField:
-		value, isChanged = masker.MaskJSON(value)
-	case column != block.ColumnBody:
-	case len(value) == 0 || value[0] != recordVersion:
-		return nil, false, model.Errorf(model.CodeCorrupt, "an investigation does not have record_version=%d", recordVersion)
+		value, isChanged = masker.WithValuesOf(data).MaskJSON(value)
 	default:
-		data, err := s2.Decode(nil, value[1:])
-		if err != nil {
-			return nil, false, model.Errorf(model.CodeCorrupt, "an investigation has a malformed record")
-		}
 		if data, isChanged = masker.MaskJSON(data); isChanged {
 			value = append([]byte{recordVersion}, s2.Encode(nil, data)...)
 		}

@@ -60,6 +60,7 @@ func (m *Mover) runMove(ctx context.Context, request move) (struct{}, error) {
 		return struct{}{}, model.Errorf(model.CodeConflict, "another planner is moving part=%d", request.Part.ID)
 	}
 	defer m.movingParts.Delete(request.Part.ID)
+	defer m.store.TrackRewrite(request.Part)()
 	err := admission.UseMemory(ctx, request.Part.SizeBytes, func(ctx context.Context) error {
 		return m.movePart(ctx, request)
 	})

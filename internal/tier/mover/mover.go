@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/pacing"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -134,7 +135,10 @@ func New(store *tier.Store, options Options) *Mover {
 	}
 	mover.planner, mover.objectScrubber = newPlanner(mover), &objectScrubber{Mover: mover}
 	rpc.Register(store.Transport, pacingMethod, mover.planner.exchangeLimits)
-	rpc.Register(store.Transport, mergeMethod, mover.runMergeTask)
+	rpc.Register(store.Transport, mergeMethod, func(ctx context.Context, task mergeTask) ([]catalog.Part, error) {
+		defer store.TrackRewrite(task.Inputs...)()
+		return mover.runMergeTask(ctx, task)
+	})
 	rpc.Register(store.Transport, historyMethod, mover.extractHistory)
 	rpc.Register(store.Transport, moveMethod, mover.runMove)
 	rpc.Register(store.Transport, compactMethod, mover.planner.compact)
