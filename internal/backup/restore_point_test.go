@@ -384,3 +384,16 @@ func TestRestorePointBeginsWhileEverySealRegistersASpreadSender(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleClusterWritesNoBackupAndLacksNoRestorePoint(t *testing.T) {
+	c := newPointCluster(t, startReliableObjectStore(t), 1)
+	entry := c.reservePart()
+	entry.Segments = nil
+	flush := catalog.FlushCommand{Log: model.LogRange{Through: 1}, Part: &entry}
+	requireSuccess(t, c.commit(catalog.Command{Flush: &flush}))
+	c.advanceTime(time.Hour)
+	requireSuccess(t, c.Write(t.Context()))
+	if c.lastWritten != (file{}) || c.state.LacksRestorePoint() {
+		t.Errorf("last_written=%+v, lacks_point=%t, expected neither", c.lastWritten, c.state.LacksRestorePoint())
+	}
+}

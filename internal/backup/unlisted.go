@@ -114,7 +114,8 @@ func (d damagedManifests) removeCandidates(objects objectSet) error {
 	maps.DeleteFunc(objects, func(id model.CopyID, _ bool) bool { return id < d.lastID })
 	if count -= len(objects); count > 0 && count != d.listedCount {
 		return model.Errorf(model.CodeCorrupt, "object_count=%d can be unlisted or among the listed_count=%d of "+
-			"damaged manifest files; restore those, such as key=%s", count, d.listedCount, bucket.GetObjectKey(d.lastID))
+			"damaged manifest files; restore those, such as key=%s",
+			count, d.listedCount, bucket.GetObjectKey(d.lastID))
 	}
 	return nil
 }

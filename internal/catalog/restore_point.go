@@ -333,7 +333,9 @@ func (s *State) LacksRestorePoint() bool {
 	if current.Backups.RequiresPoint || !s.HasRecords() {
 		return false
 	}
-	isOld := func(part *Part) bool { return part.CreatedAt < current.LeaseTime-RestorePointTimeout }
+	isOld := func(part *Part) bool { // An idle shard has parts without records.
+		return len(part.Segments) > 0 && part.CreatedAt < current.LeaseTime-RestorePointTimeout
+	}
 	return current.ClusterVersion < model.Version050 || len(s.ListParts(isOld)) > 0
 }
 
