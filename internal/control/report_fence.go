@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -22,6 +23,8 @@ import (
 //   - Its epoch therefore includes every batch that was acknowledged before the seal, of each tenant whose spread
 //     sender was registered at or before ReportedIndex.
 //   - The first seal that includes a spread batch registers its tenant.
+//   - A spread batch is acknowledged only once an epoch includes it, or its tenant is known to stay registered until
+//     after the last report of its shard. A seal that lacks a report holds the tenant, and so keeps it registered.
 
 const (
 	fenceDuration = 2 * time.Second
@@ -31,6 +34,8 @@ const (
 	maxConfirmationAge = 800 * time.Millisecond
 	// minHeartbeatSpacing, times the number of nodes, is the least interval between two heartbeats of one node.
 	minHeartbeatSpacing = 400 * time.Microsecond
+	// registrationMargin exceeds the time by which the lease clock of a current State is behind.
+	registrationMargin = 10 * time.Second
 )
 
 // reportFence is the state of the fence on one node.
@@ -40,7 +45,12 @@ type reportFence struct {
 
 	mutex       sync.Mutex
 	isReachable bool // The last heartbeat was answered.
+	isConfirmed bool // By a leader that cannot be deposed.
 	shards      map[model.ShardID]shardFence
+	sentAt      time.Time // Of the last heartbeat.
+	// The local State has all that the catalog had at currentAt. nextCurrentAt replaces it once State has nextIndex.
+	currentAt, nextCurrentAt time.Time
+	nextIndex                uint64
 }
 
 type shardFence struct {
@@ -54,8 +64,8 @@ type Leadership struct {
 	FirstIndex uint64
 }
 
-// WaitForReport returns once this node, which has applied position during leadership, can acknowledge a batch of tenant
-// there.
+// WaitForReport returns nil once this node, which has applied position during leadership, can acknowledge a batch of
+// tenant there.
 func (c *reporter) WaitForReport(
 	ctx context.Context, tenant string, isSpread bool, position model.LogPosition, leadership Leadership,
 ) error {
@@ -63,9 +73,7 @@ func (c *reporter) WaitForReport(
 	switch {
 	case isSpread || c.state.HasSpreadSender(tenant) || c.state.FencesAllTenants():
 		// A later heartbeat includes position, so it does not extend the wait.
-		if current := f.getShard(position.Shard); current.deadline.After(deadline) {
-			deadline = current.deadline
-		}
+		deadline = f.getDeadline(position.Shard, leadership)
 	case time.Now().Before(deadline):
 		// The last report of the previous leader still counts, and can have a later catalog index than this node.
 		position.Index = leadership.FirstIndex
@@ -84,7 +92,58 @@ func (c *reporter) WaitForReport(
 		}
 		return false
 	})
-	return ctx.Err()
+	if !isSpread || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	// A report alone is lost with the catalog's leader.
+	isHeld := func() bool {
+		epoch := c.state.GetNewestEpoch()
+		return c.isRegisteredAt(tenant, deadline) || epoch != nil && epoch.Cuts.GetIndex(position.Shard) >= position.Index
+	}
+	if isHeld() {
+		return nil
+	}
+	sealContext, cancelSeal := context.WithTimeout(ctx, fenceDuration)
+	defer cancelSeal()
+	if c.changed.waitUntil(sealContext, isHeld) != nil {
+		return cmp.Or(ctx.Err(), newUnregisteredError(tenant))
+	}
+	return nil
+}
+
+// CheckSpread refuses a spread batch that WaitForReport would refuse after it has been stored.
+func (c *reporter) CheckSpread(tenant string, shard model.ShardID, leadership Leadership) error {
+	c.fence.mutex.Lock()
+	isConfirmed := c.fence.isConfirmed
+	c.fence.mutex.Unlock()
+	if isConfirmed || c.isRegisteredAt(tenant, c.fence.getDeadline(shard, leadership)) {
+		return nil
+	}
+	return newUnregisteredError(tenant)
+}
+
+func newUnregisteredError(tenant string) error {
+	return model.Errorf(model.CodeUnavailable, "tenant=%q has no recent spread batch, and the shard leader cannot tell "+
+		"the catalog of this one; a batch with X-Source-Id does not need the catalog", tenant)
+}
+
+// isRegisteredAt reports whether no seal before deadline can end the registration of tenant. The lease clock is not
+// faster than this node's.
+func (c *reporter) isRegisteredAt(tenant string, deadline time.Time) bool {
+	c.fence.mutex.Lock()
+	currentAt := c.fence.currentAt
+	c.fence.mutex.Unlock()
+	lifetime := c.state.GetSpreadLifetime(tenant) - registrationMargin
+	return lifetime > 0 && currentAt.Add(lifetime).After(deadline)
+}
+
+// getDeadline returns the time from which the seals lack a report of shard, unless another heartbeat is answered.
+func (f *reportFence) getDeadline(shard model.ShardID, leadership Leadership) time.Time {
+	deadline := leadership.StartedAt.Add(fenceDuration)
+	if current := f.getShard(shard); current.deadline.After(deadline) {
+		return current.deadline
+	}
+	return deadline
 }
 
 func (f *reportFence) getShard(id model.ShardID) shardFence {
@@ -98,6 +157,9 @@ func (f *reportFence) prepareHeartbeat(message *heartbeat, listReports func() []
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	message.Shards, message.IsFenced = listReports(), f.isReachable
+	if f.sentAt = time.Now(); f.nextIndex != 0 && f.nextIndex <= message.CatalogIndex {
+		f.currentAt, f.nextIndex = f.nextCurrentAt, 0
+	}
 	if f.shards == nil {
 		f.shards = map[model.ShardID]shardFence{}
 	}
@@ -113,9 +175,11 @@ func (f *reportFence) finishHeartbeat(message *heartbeat, grant leaseGrant, err 
 	defer f.confirmed.notify()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.isReachable = err == nil
-	if err != nil || grant.CanBeDeposed {
+	if f.isReachable, f.isConfirmed = err == nil, err == nil && !grant.CanBeDeposed; !f.isConfirmed {
 		return
+	}
+	if f.nextIndex == 0 {
+		f.nextCurrentAt, f.nextIndex = f.sentAt, grant.Index
 	}
 	for _, report := range message.Shards {
 		f.shards[report.Shard] = shardFence{f.shards[report.Shard].deadline, report.AppliedIndex}

@@ -46,12 +46,18 @@ func (s *Service) deliver(ctx context.Context, batch *routedBatch) (result Resul
 		}
 		return err
 	})
-	if attemptCount > 1 && model.HasCode(err, model.CodeRateLimited) {
+	batch.hasUnknownOutcome = batch.hasUnknownOutcome || attemptCount > 1 || model.HasCode(err, model.CodeUnavailable)
+	return result, batch.qualifyRefusal(err)
+}
+
+// qualifyRefusal replaces CodeRateLimited, which promises that nothing was stored, if an attempt can have stored b.
+func (b *routedBatch) qualifyRefusal(err error) error {
+	if b.hasUnknownOutcome && model.HasCode(err, model.CodeRateLimited) {
 		refusal := model.AsError(err)
-		refusal.Code = model.CodeUnavailable // An earlier attempt can have stored the batch.
-		return Result{}, refusal
+		refusal.Code = model.CodeUnavailable
+		return refusal
 	}
-	return result, err
+	return err
 }
 
 func (s *Service) forward(ctx context.Context, leader model.Peer, batch *routedBatch) (Result, error) {

@@ -71,7 +71,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		Duplicate: receipt.IsDuplicate, Sequence: receipt.Sequence, Position: receipt.Position,
 		RejectedCount: records.RejectedCount, RejectedMessage: records.RejectedMessage,
 		SampleCount: records.SampleCount, HistogramCount: records.HistogramCount, ExemplarCount: records.ExemplarCount,
-		leadership: receipt.Leadership, hasSpreadLease: batch.HasSpreadLease,
+		receipt: receipt, hasSpreadLease: batch.HasSpreadLease,
 	}, nil
 }
 

@@ -60,6 +60,7 @@ type routedBatch struct {
 	unreadRecords     otlp.UnreadRecords
 	spreadsSource     bool // The large batches of the named source are spread.
 	sendsHash         bool
+	hasUnknownOutcome bool   // A delivery can have stored the batch.
 	session           string // Request.Session.
 	initialShardCount int
 }
@@ -73,6 +74,10 @@ func validateRequest(request *Request) error {
 			return model.Errorf(model.CodeInvalidArgument, "%s has size_bytes=%d, above limit_bytes=%d",
 				identifier.name, len(identifier.value), maxIdentifierBytes)
 		}
+	}
+	if shard.IsSharedSource(request.Source) {
+		return model.Errorf(model.CodeInvalidArgument, "X-Source-Id=%q starts with the reserved prefix %q",
+			request.Source, model.SharedSourcePrefix)
 	}
 	if former := request.FormerSource; former != "" && (request.Source == "" || request.Source == former) {
 		return model.Errorf(model.CodeInvalidArgument, "X-Former-Source-Id=%q needs a different X-Source-Id", former)
@@ -290,7 +295,7 @@ func (b *routedBatch) inspect(payload []byte, shardCount int) {
 		return
 	}
 	switch source := b.deriveSource(payload); {
-	case source != "" && len(source) <= maxIdentifierBytes:
+	case source != "" && len(source) <= maxIdentifierBytes && !shard.IsSharedSource(source):
 		stream.Source = source
 	case b.Metadata.Sequence != 0:
 		stream.Source = unnamedSource

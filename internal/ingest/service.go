@@ -20,7 +20,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/redact"
@@ -84,13 +83,12 @@ type Result struct {
 	// IsSpooled means that an agent, not the cluster, has the batch. It has no Sequence, Position or Limits.
 	IsSpooled bool
 
-	leadership     control.Leadership // Set on the leader.
-	hasSpreadLease bool               // See shard.Batch.
+	receipt        shard.Receipt // Set on the leader.
+	hasSpreadLease bool          // See shard.Batch.
 }
 
 // Options configures a Service.
 type Options struct {
-	Fence     ReportFence
 	Transport *rpc.Transport
 	Catalog   *catalog.State
 	Shards    *shard.Manager
@@ -217,7 +215,7 @@ func (s *Service) Admit(ctx context.Context, tenant string, signal model.Signal,
 // Write stores a batch and returns once it is durable on two nodes.
 func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	startedAt := time.Now()
-	result, err := s.routeAndDeliver(ctx, &request, true)
+	result, err := s.routeAndDeliver(ctx, &request)
 	if request.IsDerived { // Its outcome says nothing about the tenant's senders.
 		return result, err
 	}
@@ -236,21 +234,35 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	return result, nil
 }
 
-func (s *Service) routeAndDeliver(ctx context.Context, request *Request, canPredict bool) (Result, error) {
-	batch, err := s.route(ctx, request, canPredict)
+func (s *Service) routeAndDeliver(ctx context.Context, request *Request) (Result, error) {
+	batch, err := s.route(ctx, request, true)
 	if err != nil {
 		return Result{}, err
 	}
 	result, err := s.deliver(ctx, batch)
-	isSpreadByHint := canPredict && batch.spreadsSource && batch.Metadata.IsShared
+	isSpreadByHint := batch.spreadsSource && batch.Metadata.IsShared
 	isMisrouted := (batch.IsPredicted || isSpreadByHint) && model.HasCode(err, model.CodeMoved)
-	if result.hasSpreadLease {
-		s.spreadHints.addSource(request)
-	} else if isSpreadByHint && (err == nil || isMisrouted) {
+	if isSpreadByHint && !result.hasSpreadLease && (err == nil || isMisrouted) {
 		s.spreadHints.removeSource(request)
 	}
-	if isMisrouted {
-		return s.routeAndDeliver(ctx, request, false)
+	// A leader that is unreachable or refuses the batch has not checked a predicted source.
+	isUnchecked := batch.Metadata.IsAnonymous && err != nil && model.AsError(err).IsRetryable() && !isMisrouted
+	if isUnchecked {
+		s.sourceHints.removeSource(request)
+	}
+	if isMisrouted || isUnchecked && batch.IsPredicted && model.HasCode(err, model.CodeUnavailable) {
+		corrected, routeError := s.route(ctx, request, false)
+		switch {
+		case routeError != nil:
+			err = batch.qualifyRefusal(routeError)
+		case isMisrouted || corrected.Metadata.Stream.Source != batch.Metadata.Stream.Source:
+			corrected.Metadata.DeliveryID, corrected.hasUnknownOutcome = batch.Metadata.DeliveryID, batch.hasUnknownOutcome
+			batch = corrected
+			result, err = s.deliver(ctx, batch)
+		}
+	}
+	if result.hasSpreadLease {
+		s.spreadHints.addSource(request)
 	}
 	if lacksFirstBatch(batch, err) {
 		result, err = s.continueUnnamedStream(ctx, batch, err)

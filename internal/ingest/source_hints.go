@@ -45,6 +45,8 @@ func (h sourceHints) recordSource(request *Request, batch *routedBatch) {
 	h.hints.Put(key, hint, int64(sourceHintOverheadBytes+len(key.tenant)+len(source)))
 }
 
+func (h sourceHints) removeSource(request *Request) { h.hints.Remove(getConnectionKey(request)) }
+
 // predictSource sets the source of batch if its connection has a prediction, and reports whether it did.
 func (h sourceHints) predictSource(request *Request, batch *routedBatch) bool {
 	hint, _ := h.hints.Get(getConnectionKey(request))

@@ -96,6 +96,7 @@ func (n *node) createServices() error {
 	n.shards = shard.NewManager(shard.Options{
 		Transport: n.transport, Catalog: n.control, Store: n.store, Logger: logger, Registerer: n.registry,
 		FlushInterval: configuration.Cluster.FlushInterval, MemtableBytes: n.getMemoryShare(memtablePercent),
+		Fence:           n.control,
 		IndexCacheBytes: n.getMemoryShare(batchIndexCachePercent),
 		IndexDirectory:  n.directory.getPath(batchIndexDirectoryName),
 		// A flush repeats the identity and the summary of each series, so fewer and larger ones cost less.
@@ -106,7 +107,7 @@ func (n *node) createServices() error {
 	}
 	n.ingest = ingest.NewService(ingest.Options{
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
-		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission, Fence: n.control,
+		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission,
 		CheckRegistration: n.control.CheckRegistration,
 		Directory:         n.directory.getPath(limitsDirectoryName),
 		ReportRefusal:     n.control.ReportRefusal, ReportAcceptance: n.control.ReportAcceptance,

@@ -24,8 +24,10 @@ type Receipt struct {
 	Position      model.LogPosition // At or after the entry of the batch.
 	CommitLatency time.Duration     // From the end of the proposal's delay to its apply. Zero for a duplicate.
 	Term          uint64            // Of the leader that proposed it. Zero for a duplicate.
-	// Leadership is zero if another shard has the batch.
-	Leadership control.Leadership `cbor:"-"`
+
+	// leadership is zero if another shard has the batch, whose leader has then waited for its report.
+	leadership control.Leadership
+	isSpread   bool // For a duplicate, any attempt can have been.
 }
 
 // attempt is the state of one call of append.
@@ -123,10 +125,16 @@ func (a *attempt) run(ctx context.Context) (Receipt, error) {
 }
 
 func (a *attempt) newDuplicateReceiptLocked(sequence uint64) Receipt {
+	receipt := a.newReceiptLocked(a.header.Stream.Tenant, sequence)
+	receipt.IsDuplicate = a.batch.entry.contentKey != batchindex.Key{} // Otherwise only the forwarding was repeated.
+	return receipt
+}
+
+// newReceiptLocked returns the receipt of a batch of tenant that the leader has applied earlier.
+func (r *replica) newReceiptLocked(tenant string, sequence uint64) Receipt {
 	return Receipt{
-		IsDuplicate: a.batch.entry.contentKey != batchindex.Key{}, // Otherwise only the forwarding was repeated.
-		Sequence:    sequence, Position: model.LogPosition{Shard: a.shard, Index: a.table.Index},
-		Leadership: a.leader.leadership,
+		IsDuplicate: true, Sequence: sequence, Position: model.LogPosition{Shard: r.shard, Index: r.table.Index},
+		leadership: r.leader.leadership, isSpread: r.hasSpreadBatchLocked(tenant),
 	}
 }
 
@@ -333,6 +341,9 @@ func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 // commitLocked proposes the batch and waits for its outcome. The request's context does not end the wait, because a
 // retry must find the batch in flight until it applies or the term ends.
 func (a *attempt) commitLocked() (Receipt, error) {
+	if err := a.checkSpreadLocked(); err != nil {
+		return Receipt{}, err
+	}
 	leader := a.leader
 	a.batch.entry.term, a.batch.entry.checkedIndex, a.header.LateCount = leader.term, a.table.Index,
 		a.countLateRecordsLocked()
@@ -365,7 +376,7 @@ func (a *attempt) commitLocked() (Receipt, error) {
 	}
 	receipt := result.(Receipt)
 	receipt.CommitLatency, receipt.Term = max(time.Since(proposedAt)-delay, 1), leader.term
-	receipt.Leadership = leader.leadership
+	receipt.leadership, receipt.isSpread = leader.leadership, a.header.IsShared
 	return receipt, nil
 }
 

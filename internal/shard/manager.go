@@ -52,6 +52,7 @@ type Options struct {
 	Transport *rpc.Transport
 	Catalog   Catalog
 	Store     FileStore
+	Fence     ReportFence // Optional.
 
 	FlushInterval time.Duration // Mean age of the oldest batch at a flush. Default 30 s.
 	FlushBytes    int64         // Memtable size at which a shard flushes. Default 64 MiB.

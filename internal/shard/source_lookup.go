@@ -34,6 +34,8 @@ type lookupRequest struct {
 	Spread *spreadUsage `cbor:"6,keyasint,omitempty"`
 	// CanCountRows permits lookupResponse.LostEpoch in place of an error for a lost object.
 	CanCountRows bool `cbor:"7,keyasint,omitempty"`
+	// Tenant is set if a duplicate will be acknowledged, so that the response must wait for the report of the batch.
+	Tenant string `cbor:"8,keyasint,omitempty"`
 }
 
 type lookupResponse struct {
@@ -57,7 +59,7 @@ func newLookupRequest(batch *Batch, route Route) lookupRequest {
 	return lookupRequest{
 		Shard: route.Shard, Key: batch.hashContentKey(stream), IndexTime: batch.entry.header.IndexTime,
 		IsUntimed: batch.records.NewestSentTime <= batchindex.Untimed, Hash: route.Hash,
-		CanCountRows: batch.canCountRows(batchindex.GetInstant(batch.entry.header.IndexTime)),
+		CanCountRows: batch.canCountRows(batchindex.GetInstant(batch.entry.header.IndexTime)), Tenant: stream.Tenant,
 	}
 }
 
@@ -196,8 +198,10 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		if r.findRecordLocked(request.Key).LogIndex <= getFlushedIndex(m.options.Catalog, r.shard) {
 			response.KeyEpoch, response.KeyFileEndTime = anyEpoch, time.Now().UnixNano()
 		}
-		response.IsDuplicate, response.Sequence, response.Counts = true, sequence, &counts
-		return response, nil
+		if response.Receipt, response.Counts = r.newReceiptLocked(request.Tenant, sequence), &counts; request.Tenant != "" {
+			r.runUnlocked(func() { err = m.WaitForReport(ctx, request.Tenant, response.Receipt) })
+		}
+		return response, err
 	}
 	version := r.getIndexVersionLocked()
 	r.runUnlocked(func() {

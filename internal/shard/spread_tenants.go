@@ -7,11 +7,20 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 // The catalog must learn that a tenant spreads batches no later than with the first cut that includes one. Any replica
 // can tell it, because the headers state that, and a flush does not raise the cut past such a batch.
+
+// ReportFence is the part of control.Client that orders the batches of a tenant across shards.
+type ReportFence interface {
+	CheckSpread(tenant string, shard model.ShardID, leadership control.Leadership) error
+	WaitForReport(
+		ctx context.Context, tenant string, isSpread bool, position model.LogPosition, leadership control.Leadership,
+	) error
+}
 
 const cutPollInterval = 20 * time.Millisecond
 
@@ -36,12 +45,36 @@ func (m *Manager) ListSpreadTenants() []string {
 	return slices.Compact(tenants)
 }
 
-// waitForSpreadCut returns nil once the newest epoch includes the spread batches among headers.
+// hasSpreadBatchLocked reports whether the newest epoch can lack a spread batch of tenant in this shard.
+func (r *replica) hasSpreadBatchLocked(tenant string) bool {
+	return r.spreadIndexes[tenant] > r.manager.getNewestCut(r.shard)
+}
+
+// waitForSpreadCut returns nil once the newest epoch includes the batches among headers whose tenants spread. A flush
+// that commits before a seal with older reports would otherwise add a later batch without an earlier one.
 func (r *replica) waitForSpreadCut(ctx context.Context, headers []*Header) error {
+	state := r.manager.options.Catalog.State()
 	for _, header := range slices.Backward(headers) {
-		if header.IsShared {
+		if header.IsShared || header.Command == nil && state.HasSpreadSender(header.Stream.Tenant) {
 			return r.manager.waitForCut(ctx, model.LogPosition{Shard: r.shard, Index: header.Index})
 		}
+	}
+	return nil
+}
+
+// WaitForReport returns nil once the node that has receipt can acknowledge its batch. No snapshot can then include a
+// later spread batch of tenant without it.
+func (m *Manager) WaitForReport(ctx context.Context, tenant string, receipt Receipt) error {
+	if m.options.Fence == nil || receipt.leadership.StartedAt.IsZero() {
+		return nil
+	}
+	return m.options.Fence.WaitForReport(ctx, tenant, receipt.isSpread, receipt.Position, receipt.leadership)
+}
+
+// checkSpreadLocked keeps the retries of a spread batch that cannot be acknowledged from storing it each time.
+func (a *attempt) checkSpreadLocked() error {
+	if fence := a.manager.options.Fence; fence != nil && a.header.IsShared {
+		return fence.CheckSpread(a.header.Stream.Tenant, a.shard, a.leader.leadership)
 	}
 	return nil
 }
