@@ -44,6 +44,7 @@ type mockStore struct {
 	isRelease030     bool
 	maxDecodedBytes  int
 	rejectedCount    uint64 // Of every nonempty batch.
+	beforeResponse   func()
 }
 
 func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -53,7 +54,9 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	body, batchID := string(content), request.Header.Get("X-Batch-Id")
 	sequence, _ := strconv.Atoi(request.Header.Get("X-Batch-Sequence"))
 	watermark, _ := strconv.ParseInt(request.Header.Get("X-Watermark"), 10, 64)
-	m.headers = append(m.headers, request.Header)
+	if m.headers = append(m.headers, request.Header); m.beforeResponse != nil {
+		m.beforeResponse()
+	}
 	writer.Header().Set("Content-Type", "application/x-protobuf")
 	writer.Header().Set("X-Batch-Status", "stored")
 	writer.Header().Set("X-Scope-OrgID", m.tenant)

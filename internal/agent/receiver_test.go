@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -116,6 +117,15 @@ func TestClosureOfAnApplicationStreamIsOmittedOnlyIfTheStreamHasContinued(t *tes
 			t.Errorf("later_source=%s: the store received %q, expected is_closed=%t", laterSource, rows, isClosureExpected)
 		}
 	}
+}
+
+func TestClosureIsOmittedIfItsStreamContinuesWhileTheStoreDoesNotAnswer(t *testing.T) {
+	h, header := newHarness(t), batchHeader{batchMetadata: batchMetadata{Source: "host/tailer"}}
+	h.requireNoError(h.spool.append(batchHeader{batchMetadata: header.batchMetadata, isClosed: true}, nil, nil))
+	h.reopen()
+	h.store.beforeResponse = sync.OnceFunc(func() { _ = h.spool.append(header, []byte("later"), nil) })
+	h.deliver()
+	h.requireHeaderValues([]string{"X-Source-Closed"}, "", "", "")
 }
 
 func TestApplicationKeepsItsOwnWatermark(t *testing.T) {

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The agent omitted an earlier run's closure only for its own stream.
 
-**Fix.** It omits the closure of any stream that has a later batch in the spool. The start reads each pending file's stream for that.
+**Fix.** It omits the closure of any stream that has a later batch in the spool. The start reads each pending file's stream for that. A first attempt decided before the probe that waits for the store, so the reproduction still failed; it now decides again afterwards.
 
-**Test.** `TestClosureOfAnApplicationStreamIsOmittedOnlyIfTheStreamHasContinued`.
+**Test.** `TestClosureOfAnApplicationStreamIsOmittedOnlyIfTheStreamHasContinued`, `TestClosureIsOmittedIfItsStreamContinuesWhileTheStoreDoesNotAnswer`.
