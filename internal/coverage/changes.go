@@ -31,7 +31,7 @@ type declaration struct {
 	delivery, lateDelivery                            progress.Tick
 	signal                                            model.Signal
 	carriesService, isClosed, isSuperseded, isDelayed bool
-	isAnonymous                                       bool
+	isAnonymous, hasEndFact                           bool
 }
 
 func (s source) getDeclaration(stream *shard.Stream) declaration {
@@ -39,10 +39,10 @@ func (s source) getDeclaration(stream *shard.Stream) declaration {
 		firstIndex: stream.FirstIndex, sessionHash: xxh3.HashString(stream.Key.Session),
 		watermark: stream.Watermark, delivery: stream.Delivery,
 		signal: stream.Key.Signal, lateDelivery: stream.LateDelivery,
-		isAnonymous: stream.IsAnonymous,
-		isClosed:    stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
+		isAnonymous: stream.IsAnonymous, hasEndFact: stream.EndTime != 0,
+		isClosed: stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
 	}
-	if result.isSuperseded || stream.EndTime != 0 {
+	if result.isSuperseded || result.hasEndFact {
 		result.endTime, result.lateTime = s.findEndTime(stream), getLateTime(stream)
 	}
 	return result
@@ -55,7 +55,7 @@ func compareDeclarations(a, b declaration) int {
 
 func (d *declaration) appendEncoded(buffer []byte) []byte {
 	buffer = append(buffer, byte(d.signal),
-		wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed, d.isAnonymous))
+		wire.EncodeFlags(d.carriesService, d.isClosed, d.isSuperseded, d.isDelayed, d.isAnonymous, d.hasEndFact))
 	buffer = wire.AppendUvarints(buffer, d.firstIndex, uint64(d.delivery), uint64(d.lateDelivery), d.sessionHash,
 		uint64(d.endTime), uint64(d.lateTime))
 	return binary.LittleEndian.AppendUint64(buffer, uint64(d.watermark))
@@ -63,7 +63,7 @@ func (d *declaration) appendEncoded(buffer []byte) []byte {
 
 func (d *declaration) read(reader *wire.Reader) {
 	d.signal = model.Signal(reader.ReadUvarint() % model.SignalCount)
-	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed, &d.isAnonymous)
+	reader.ReadFlags(&d.carriesService, &d.isClosed, &d.isSuperseded, &d.isDelayed, &d.isAnonymous, &d.hasEndFact)
 	d.firstIndex, d.delivery = reader.ReadUvarint(), progress.Tick(reader.ReadUvarint())
 	d.lateDelivery, d.sessionHash = progress.Tick(reader.ReadUvarint()), reader.ReadUvarint()
 	d.endTime, d.lateTime = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())

@@ -64,6 +64,24 @@ func (s source) findEndTime(stream *shard.Stream) int64 {
 	return endTime
 }
 
+// applySuccessors returns d, which is open again if it has outlasted all later sessions, in its deliveries and in its
+// watermark. Sessions are ordered by their first delivery, which can be the late last batch of a former process.
+func (d declaration) applySuccessors(sessions []declaration) declaration {
+	hasSuccessor := false
+	for index := len(sessions) - 1; index >= 0 && d.isSuperseded && !d.hasEndFact; index-- {
+		if other := &sessions[index]; other.signal == d.signal && other.firstIndex > d.firstIndex {
+			if other.delivery >= d.delivery || other.watermark >= d.watermark {
+				return d
+			}
+			hasSuccessor = true
+		}
+	}
+	if hasSuccessor {
+		d.isSuperseded, d.endTime = false, 0
+	}
+	return d
+}
+
 // findEnd returns the time by which a fact or a staleness marker has ended the instance, or zero, and the time until
 // which it is known to have run.
 func (i *instanceStatus) findEnd() (endTime, ranThrough int64) {

@@ -129,7 +129,7 @@ func (c *epochClock) classifyDeclarations(member *instanceStatus, result *servic
 		}
 	}
 	for index := range member.declarations {
-		current := &member.declarations[index]
+		current := new(member.declarations[index].applySuccessors(member.declarations))
 		status, isSent := c.classifyDeclaration(current), result.signals.contains(current.signal)
 		// Without X-Source-Id, another session of the host can be a restart of this process, or run beside it.
 		if current.isAnonymous && status.isOverdue && len(deliveringSessions) > 0 &&

@@ -58,6 +58,15 @@ func TestSignalsOfAnAnonymousSessionAreOneProcess(t *testing.T) {
 	})
 }
 
+func TestLateBatchOfAFormerSessionHidesNoStall(t *testing.T) {
+	stalled := newDeclaring("a", model.Logs, 1800, 1900).with(func(s *sender) { s.session = "current" })
+	former := newDeclaring("a", model.Logs, 1790, 1790).with(func(s *sender) { s.isClosed = true })
+	checkCompleteness(t, []completenessCase{
+		{"it arrives late", []sender{stalled, former.withReceiveTime(1890)}, 2100, "logs:lagging@1900 lagging(a@1900)"},
+		{"a successor overlaps", []sender{stalled, newDeclaring("a", model.Logs, 1850, endOfTests)}, 2100, "logs:covered"},
+	})
+}
+
 func TestEarlierRestoredSessionsStayDistinct(t *testing.T) {
 	newSession := func(session, service string, first, last int) sender {
 		return newDeclaring("a", model.Logs, first, last).with(func(s *sender) { s.session, s.service = session, service })

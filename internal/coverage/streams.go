@@ -116,12 +116,16 @@ func (f *Filter) selectStreams(table *shard.Table, snapshot catalog.Snapshot, re
 	}
 	slices.SortFunc(selectedStreams, shard.CompareStreams)
 	for streams := range groupBySource(selectedStreams) {
-		for _, stream := range streams {
+		sessions := make([]declaration, len(streams))
+		for index, stream := range streams {
+			sessions[index] = streams.getDeclaration(stream)
+		}
+		for index, stream := range streams {
 			if !f.matches(stream) {
 				continue
 			}
 			description := describeStream(stream)
-			description.State = streams.classifyStream(stream, &shardClock, snapshot.Epoch.SealedAt)
+			description.State = classifyStream(stream, sessions[index].applySuccessors(sessions), &shardClock, snapshot.Epoch.SealedAt)
 			if stream.IsShared &&
 				description.Watermark != nil { // Another shard can lack earlier batches of its senders.
 				*description.Watermark = min(*description.Watermark, model.Time(commonClock.Time))
@@ -154,8 +158,8 @@ func describeStream(stream *shard.Stream) Stream {
 }
 
 // classifyStream measures silence only up to now, the shard's last report, because later batches can exist unreported.
-func (s source) classifyStream(stream *shard.Stream, now *epochClock, sealedAt int64) State {
-	status := now.classifyDeclaration(new(s.getDeclaration(stream)))
+func classifyStream(stream *shard.Stream, state declaration, now *epochClock, sealedAt int64) State {
+	status := now.classifyDeclaration(&state)
 	isStale := status.isOverdue && now.Reported.getAge(status.activeTime) >= LatenessBound
 	if !stream.IsDeclared && status.isOpen() {
 		joinedProgress := progress.New(stream.Watermark, stream.ReceiveTime, stream.Delivery)
