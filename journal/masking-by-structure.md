@@ -24,5 +24,5 @@ the error messages and release IDs of every report of its hour, irreversibly. It
 - Values that rows or reports have under a selected key are collected, and masked everywhere.
 - The spellings that the store itself produces are few, so each is undone before the search: escapes, quoted regular expressions, floats, base64, truncation.
 
-What remains is a search. A log template or a first line can keep some words of a value of several, without a truncation mark.
+What remains is a search. A log template can cut a value without a truncation mark, so an erasure collects such templates from its rows.
 A new spelling in reports needs a case in `redact/prose.go`.

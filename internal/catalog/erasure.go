@@ -177,6 +177,12 @@ type MaskCommand struct {
 	MatchedRules     uint64        `cbor:",omitempty"` // Some of Erasure.UnmatchedRules.
 }
 
+// needsVersion060 reports whether c has a field that release 0.5.0 would ignore. c can be nil.
+func (c *ErasureCommand) needsVersion060() bool {
+	return c != nil && (c.Begin != nil && (c.Begin.AttributeHashes != nil || c.Begin.UnmatchedRules != 0) ||
+		c.Mask != nil && c.Mask.MatchedRules != 0)
+}
+
 // ListErasures returns the erasures of all tenants, oldest first. The result is immutable.
 func (s *State) ListErasures() []Erasure {
 	s.mutex.RLock()

@@ -1,7 +1,6 @@
 package erasure
 
 import (
-	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -81,7 +80,10 @@ func openMasker(erasure *catalog.Erasure, key []byte) (*redact.Masker, error) {
 	scope := redact.Scope{Signals: selector.Signals, Services: selector.Services, Times: selector.Times}
 	// A result from before the end of the scan is masked with the other derived rows.
 	if erasure.Phase > catalog.ErasingRows && erasure.MaskedRows > 0 {
-		scope.UnmaskedUntil, scope.HasAllValues = cmp.Or(erasure.RowsMaskedAt, math.MaxInt64), !erasure.HasOmittedValues
+		scope.UnmaskedUntil, scope.HasAllValues = math.MaxInt64, !erasure.HasOmittedValues
+		if erasure.RowsMaskedAt != 0 { // A node can lag behind the newest epoch.
+			scope.UnmaskedUntil = erasure.RowsMaskedAt + int64(catalog.RecentEpochLifetime/4)
+		}
 	}
 	return masker.WithQuotedValues(values).WithScope(scope), nil
 }

@@ -5,7 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -25,6 +29,11 @@ const (
 	seriesIdleTimeout     = 15 * time.Minute
 	seriesRefreshInterval = 5 * time.Minute
 	seriesFetchTimeout    = 2 * time.Second
+
+	// After a change of the redaction rules, agents send active series under new labels. Until the old ones are idle,
+	// masked series that exceed the limit count against a second set, whose name is the tenant with maskedSetSuffix.
+	maskTransitionDuration = seriesIdleTimeout + 3*seriesRefreshInterval
+	maskedSetSuffix        = "\x00masked"
 
 	// A report is a length-prefixed tenant and then little-endian series hashes. A fetch returns only the hashes.
 	seriesReportMethod = "ingest.series.report"
@@ -38,6 +47,8 @@ type seriesLimiter struct {
 	getLimit  func(tenant string) int
 	broadcast func(report []byte)
 	fetch     func(tenant string) []byte // From another node.
+	// getRulesRevision returns that of the redaction rules of tenant.
+	getRulesRevision func(tenant string) uint64
 
 	mutex     sync.Mutex
 	tenants   map[string]*seriesSet
@@ -46,18 +57,22 @@ type seriesLimiter struct {
 }
 
 type seriesSet struct {
-	isFetched  cache.Lazy[bool]
-	reportedAt map[uint64]time.Duration // By series hash, since createdAt.
+	isFetched     cache.Lazy[bool]
+	reportedAt    map[uint64]time.Duration // By series hash, since createdAt.
+	rulesRevision uint64
+	transitionEnd time.Duration // Since createdAt.
 }
 
 func newSeriesLimiter(getLimit func(string) int, broadcast func([]byte), fetch func(string) []byte) *seriesLimiter {
 	return &seriesLimiter{
 		getLimit: getLimit, broadcast: broadcast, fetch: fetch, tenants: map[string]*seriesSet{}, createdAt: time.Now(),
+		getRulesRevision: func(string) uint64 { return 0 },
 	}
 }
 
 // update calls visit with the active series of tenant.
 func (l *seriesLimiter) update(tenant string, visit func(set *seriesSet, now time.Duration)) {
+	revision := l.getRulesRevision(tenant)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Since(l.createdAt)
@@ -71,14 +86,17 @@ func (l *seriesLimiter) update(tenant string, visit func(set *seriesSet, now tim
 		})
 	}
 	if l.tenants[tenant] == nil {
-		l.tenants[tenant] = &seriesSet{reportedAt: map[uint64]time.Duration{}}
+		l.tenants[tenant] = &seriesSet{reportedAt: map[uint64]time.Duration{}, rulesRevision: revision}
+	}
+	if set := l.tenants[tenant]; set.rulesRevision < revision {
+		set.rulesRevision, set.transitionEnd = revision, now+maskTransitionDuration
 	}
 	visit(l.tenants[tenant], now)
 }
 
 // addHashes adds series that another node has admitted. Twice the limit bounds the set even after a partition.
 func (l *seriesLimiter) addHashes(tenant string, hashes []byte) {
-	maxCount := 2 * l.getLimit(tenant)
+	maxCount := 2 * l.getLimit(strings.TrimSuffix(tenant, maskedSetSuffix))
 	l.update(tenant, func(set *seriesSet, now time.Duration) {
 		for ; len(hashes) >= 8; hashes = hashes[8:] {
 			hash := binary.LittleEndian.Uint64(hashes)
@@ -126,28 +144,57 @@ func (l *seriesLimiter) admit(
 	l.update(tenant, func(set *seriesSet, _ time.Duration) { current = set })
 	current.isFetched.Get(func() bool { l.addHashes(tenant, l.fetch(tenant)); return true })
 
-	hashes, report := hashSeries(sentPoints), wire.AppendBytes(nil, tenant)
-	emptyReportSize, activeCount := len(report), 0
-	l.update(tenant, func(set *seriesSet, now time.Duration) {
-		for row, hash := range hashes {
-			switch reportedAt, isActive := set.reportedAt[hash]; {
-			case !isActive && len(set.reportedAt) >= limit:
-				refusedRows = append(refusedRows, uint32(row))
-			case !isActive && !hasSample(points, row): // Its histogram has another hash, and counts itself.
-			case !isActive || now-reportedAt >= seriesRefreshInterval:
-				set.reportedAt[hash], report = now, binary.LittleEndian.AppendUint64(report, hash)
-			}
+	hashes, activeCount, isInTransition := hashSeries(sentPoints), 0, false
+	refusedRows = l.activate(tenant, limit, points, hashes, func(yield func(uint32) bool) {
+		for row := 0; row < len(hashes) && yield(uint32(row)); {
+			row++
 		}
-		activeCount = len(set.reportedAt)
 	})
-	if len(report) > emptyReportSize {
-		l.broadcast(report)
+	l.update(tenant, func(set *seriesSet, now time.Duration) {
+		activeCount, isInTransition = len(set.reportedAt), now < set.transitionEnd
+	})
+	if isInTransition {
+		maskedRows := slices.DeleteFunc(slices.Clone(refusedRows), func(row uint32) bool {
+			return !hasMask(sentPoints, int(row))
+		})
+		refusedRows = slices.DeleteFunc(refusedRows, func(row uint32) bool { return hasMask(sentPoints, int(row)) })
+		refusedRows = append(refusedRows,
+			l.activate(tenant+maskedSetSuffix, limit, points, hashes, slices.Values(maskedRows))...)
+		slices.Sort(refusedRows)
 	}
 	if len(refusedRows) > 0 {
 		reason = fmt.Sprintf("metric=%.200q has a new series, and tenant=%q has active_series=%d with max_series=%d",
 			points.GetSeries(int(refusedRows[0])).Name, tenant, activeCount, limit)
 	}
 	return refusedRows, reason
+}
+
+// activate adds the series of rows to the set with setName, and returns the rows of those that exceed limit.
+func (l *seriesLimiter) activate(
+	setName string, limit int, points *block.Block, hashes []uint64, rows iter.Seq[uint32],
+) (refusedRows []uint32) {
+	report := wire.AppendBytes(nil, setName)
+	emptyReportSize := len(report)
+	l.update(setName, func(set *seriesSet, now time.Duration) {
+		for row := range rows {
+			switch reportedAt, isActive := set.reportedAt[hashes[row]]; {
+			case !isActive && len(set.reportedAt) >= limit:
+				refusedRows = append(refusedRows, row)
+			case !isActive && !hasSample(points, int(row)): // Its histogram has another hash, and counts itself.
+			case !isActive || now-reportedAt >= seriesRefreshInterval:
+				set.reportedAt[hashes[row]], report = now, binary.LittleEndian.AppendUint64(report, hashes[row])
+			}
+		}
+	})
+	if len(report) > emptyReportSize {
+		l.broadcast(report)
+	}
+	return refusedRows
+}
+
+func hasMask(points *block.Block, row int) bool {
+	return redact.ContainsMask(points.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row)) ||
+		redact.ContainsMask(points.FindColumn(block.ColumnOrigin, block.Bytes).GetBytes(row))
 }
 
 // hasSample is false for a staleness marker, and for a row of remote write with only an exemplar.
@@ -199,6 +246,12 @@ func (s *Service) startSeriesLimiter() {
 		return nil
 	}
 	s.series = newSeriesLimiter(func(tenant string) int { return s.getTenant(tenant).MaxSeries }, broadcast, fetch)
+	s.series.getRulesRevision = func(tenant string) uint64 {
+		if redaction := s.options.Catalog.GetRedaction(tenant); redaction != nil {
+			return redaction.Revision
+		}
+		return 0
+	}
 	transport.HandleMessage(seriesReportMethod, func(_ model.Peer, report []byte) { s.series.addReport(report) })
 	transport.Handle(seriesFetchMethod, func(_ context.Context, _ model.Peer, tenant []byte) ([]byte, error) {
 		return s.series.listHashes(string(tenant)), nil

@@ -127,3 +127,34 @@ func TestExemplarOrStalenessMarkerOfAHistogramIsNoFurtherSeries(t *testing.T) {
 		t.Errorf("refused_rows=%v of row_count=%d, expected only the third histogram", refusedRows, points.RowCount)
 	}
 }
+
+func TestSeriesThatAnAgentBeginsToMaskAreAdmittedUntilTheOldOnesAreIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newSeriesLimiter(func(string) int { return 2 }, func([]byte) {}, func(string) []byte { return nil })
+		revision := uint64(1)
+		limiter.getRulesRevision = func(string) uint64 { return revision }
+		masker, _ := redact.Compile([]redact.Rule{{Pattern: "[A-Z]"}}, []byte("key"))
+		// Each letter of names is a series. A capital one is masked.
+		expectRefused := func(names string, expected ...uint32) {
+			t.Helper()
+			var rows []blocktest.Row
+			for _, name := range names {
+				rows = append(rows, blocktest.Row{"name": masker.MaskIdentifier(string(name)), "value": 1})
+			}
+			points := blocktest.Build("tenant", model.Metrics, rows...)
+			actual, _ := limiter.admit(model.StreamKey{Tenant: "tenant", Signal: model.Metrics},
+				func() (_, _ *block.Block) { return points, points })
+			if !slices.Equal(actual, expected) {
+				t.Fatalf("admit(%q) = %v, expected %v", names, actual, expected)
+			}
+		}
+		expectRefused("abA", 2)
+		revision++
+		expectRefused("AcBC", 1, 3)
+		for range 40 {
+			time.Sleep(time.Minute)
+			expectRefused("AB")
+		}
+		expectRefused("CAB", 0)
+	})
+}

@@ -212,6 +212,10 @@ func (b *blockMasker) replaceValue(columnIndex int, replacement cell) {
 			text = replacement.value.AppendText(nil)
 		}
 		template := block.Value{Type: block.String, Bytes: logtemplate.Append(nil, text)}
+		if b.masker != nil && b.masker.collector != nil {
+			body, _ := b.source.FindValue(block.ColumnBody, row)
+			b.masker.collectTemplate(b.source.Columns[templateIndex].GetRowBytes(row), body.AppendText(nil), text)
+		}
 		b.replaceValue(templateIndex, cell{block.ColumnTemplate, row, template})
 	}
 }

@@ -94,10 +94,15 @@ func (s *layerScan) scanOperand(keyIndex, start int, isJSON bool) int {
 
 var endsBracket = [...][256]bool{newByteSet("`\n"), newByteSet(")\n")}
 
-// reportOperand skips those that only ask whether there is a value: true, false, "" and ".+".
+// maskOrSyntaxExpression matches a mask, also in a regular expression, and what joins several or matches any value.
+var maskOrSyntaxExpression = regexp.MustCompile(`\\*\[REDACTED(?::[a-p]{16})?\\*\]|\(\?:|[.+*^$|()]`)
+
+// namesValue is false for an operand that only asks whether there is a value, or that selects masked ones.
+func namesValue(operand []byte) bool { return len(maskOrSyntaxExpression.ReplaceAll(operand, nil)) > 0 }
+
 func (s *layerScan) reportOperand(keyIndex int, value byteRange, isLiteral bool) {
 	text := s.text[value.start:value.end]
-	if len(bytes.Trim(text, ".+*^$")) > 0 && (!isLiteral || string(text) != "true" && string(text) != "false") {
+	if namesValue(text) && (!isLiteral || string(text) != "true" && string(text) != "false") {
 		s.reportValue(keyIndex, value, isLiteral)
 	}
 }

@@ -28,6 +28,8 @@ func (m *Masker) matchesField(field string) bool { return findField(m.attributeK
 type jsonContext struct {
 	name         string // Of the field, as in structuralKeys. It is empty for the document.
 	isStructural bool
+	isNote       bool // A person has written it.
+	isCollected  bool // A row has had it under the key of an attribute rule.
 	isUserData   bool // It is that of an attribute or of a filter, and can have any type.
 	isSelected   bool // By an attribute rule.
 }
@@ -62,8 +64,14 @@ func (m *Masker) visitChildren(
 		name := strings.ToLower(strings.ReplaceAll(key.Str, "_", ""))
 		isValue := name == "value" || name == "values"
 		isAttribute := context.isUserData || strings.Contains(name, ".")
+		prefix, unprefixedKey, _ := strings.Cut(key.Str, ".")
+		if prefix != "attr" && prefix != "resource" {
+			unprefixedKey = key.Str
+		}
 		visit(key, value, jsonContext{
-			name: name,
+			name:        name,
+			isNote:      !isAttribute && (name == "text" && context.name == "entries" || name == "confirmedcause"),
+			isCollected: context.isCollected || isAttribute && m.MatchesKey(unprefixedKey),
 			isStructural: !isAttribute && (slices.Contains(structuralKeys, name) ||
 				name == "id" && (context.name == "" || context.name == "reports")),
 			isUserData: isAttribute || isValue ||
@@ -92,8 +100,8 @@ func (m *Masker) appendSelectedValues(values []string, value gjson.Result, conte
 			values = m.appendSelectedValues(values, child, childContext)
 		})
 	case context.isSelected:
-		if values = append(values, value.String()); context.name != "value" && context.name != "values" {
-			m.collector.addValue(0, []byte(value.String())) // It is from a row, which can have expired.
+		if values = append(values, value.String()); context.isCollected {
+			m.collector.addValue(0, []byte(value.String())) // The row can have expired.
 		}
 	case strings.Contains(value.Str, "="):
 		scanner := fieldScanner{keys: m.attributeKeys, isProse: true}
@@ -129,14 +137,13 @@ func (m *Masker) appendValue(buffer []byte, value gjson.Result, context jsonCont
 		return append(buffer, "null"...)
 	case value.Type != gjson.String || context.isStructural:
 		return append(buffer, value.Raw...)
-	case context.isSelected && value.Str != "" && !isMask([]byte(value.Str)):
+	case context.isSelected && namesValue([]byte(value.Str)):
 		return appendJSONString(buffer, value, Mask)
 	}
 	if _, err := time.Parse(time.RFC3339Nano, value.Str); err == nil && !context.isUserData {
 		return append(buffer, value.Raw...)
 	}
-	isNote := context.name == "text" && !context.isUserData || context.name == "confirmedcause"
-	return appendJSONString(buffer, value, m.maskProse(value.Str, isNote))
+	return appendJSONString(buffer, value, m.maskProse(value.Str, context.isNote))
 }
 
 // appendJSONString keeps the encoding of original if text equals it.

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -60,5 +62,50 @@ func TestDocumentsLoseTheValuesAndKeepTheirStructure(t *testing.T) {
 				t.Errorf("a second pass returned %s", again)
 			}
 		})
+	}
+}
+
+func TestQueriesOfMaskedRowsKeepTheirMasks(t *testing.T) {
+	const document = `{"filter":[{"field":"attr.user","op":"regex","value":"^\\[REDACTED:abcdefghijklmnop\\]$"}],` +
+		`"labels":"{user=~\"\\\\[REDACTED\\\\]|\\\\[REDACTED:abcdefghijklmnop\\\\]\"}"}`
+	if actual, isChanged := compileRules(t, redact.Rule{Attribute: "user"}).MaskJSON([]byte(document)); isChanged {
+		t.Errorf("got %s, expected %s", actual, document)
+	}
+}
+
+func TestOnlyTheStoreTruncatesValues(t *testing.T) {
+	text := strings.Repeat("x ", 40) + "asha@exa…"
+	actual, _ := compileRules(t, redact.Rule{Value: "asha@example.com"}).MaskJSON(
+		[]byte(`{"Entries":[{"text":"` + text + `"}],"records":[{"text":"` + text + `"}]}`))
+	expected := `{"Entries":[{"text":"` + text + `"}],"records":[{"text":"` +
+		strings.Replace(text, "asha@exa", redact.Mask, 1) + `"}]}`
+	if string(actual) != expected {
+		t.Errorf("got %s, expected %s", actual, expected)
+	}
+}
+
+func TestDocumentYieldsOnlyTheValuesThatRowsHadUnderTheKey(t *testing.T) {
+	var collector redact.ValueCollector
+	compileRules(t, redact.Rule{Attribute: "name"}).WithCollector(&collector).MaskJSON([]byte(
+		`{"rows":[{"attr.name":"asha","resource.service.name":"checkout"}],"field":"attr.name","value":"error"}`))
+	if len(collector.Values) != 1 || collector.Values[0].Text != "asha" {
+		t.Errorf("values=%v, expected only asha", collector.Values)
+	}
+}
+
+func TestErasureCollectsATemplateThatHasCutItsValue(t *testing.T) {
+	const sentence = "the card of the customer with the following full name"
+	var records []string
+	for _, body := range []string{sentence + " Asha Devi Rao", "Asha Devi Rao has paid",
+		sentence + " and so on Asha Devi Rao"} {
+		records = append(records, `{"timeUnixNano":"1","body":{"stringValue":"`+body+`"}}`)
+	}
+	payload := convertJSON(t, model.Logs,
+		`{"resourceLogs":[{"scopeLogs":[{"logRecords":[`+strings.Join(records, ",")+`]}]}]}`)
+	var collector redact.ValueCollector
+	masker := compileRules(t, redact.Rule{Value: "Asha Devi Rao"}).WithCollector(&collector)
+	masker.MaskBlock(decodePayload(t, otlp.FormatOTLP, model.Logs, payload))
+	if len(collector.Values) != 1 || !strings.HasPrefix(collector.Values[0].Text, sentence+" Asha Devi") {
+		t.Errorf("values=%v, expected only the first template", collector.Values)
 	}
 }

@@ -248,6 +248,8 @@ func (s *layerScan) scanField(operator int) int {
 	text, keyEnd := s.text, skipSpacesBackward(s.text, operator)
 	var keyIndex int
 	switch isArrow := bytes.HasPrefix(text[operator:], []byte("=>")); {
+	case keyEnd > 1 && text[keyEnd-2] == '\\' && text[keyEnd-1] == '"': // It belongs to a decoded layer.
+		return operator + 1
 	case keyEnd > 1 && (text[keyEnd-1] == '"' || text[keyEnd-1] == '\'') && (text[operator] == ':' || isArrow):
 		keyStart := bytes.LastIndexByte(text[:keyEnd-1], text[keyEnd-1]) + 1
 		if isArrow {

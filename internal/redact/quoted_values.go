@@ -1,6 +1,7 @@
 package redact
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -50,7 +51,9 @@ func (c *ValueCollector) addValue(ruleIndex int, text []byte) {
 		gjson.ValidBytes(text):
 		c.addElements(ruleIndex, gjson.ParseBytes(text), 0)
 	default:
+		firstLine, _, _ := strings.Cut(strings.TrimSpace(string(text)), "\n") // A report quotes no more.
 		c.addText(ruleIndex, string(text))
+		c.addText(ruleIndex, firstLine)
 	}
 }
 
@@ -80,6 +83,17 @@ func (c *ValueCollector) addText(ruleIndex int, text string) {
 	text = strings.Clone(text)
 	c.isSeen[text], c.Values, c.totalBytes = true, append(c.Values, AttributeValue{ruleIndex, text}),
 		c.totalBytes+len(text)
+}
+
+// collectTemplate adds the template of body if that has a word of a masked value in which no rule finds the value.
+func (m *Masker) collectTemplate(template, body, maskedBody []byte) {
+	maskedTemplate, _ := m.WithCollector(nil).MaskText(template)
+	for word := range bytes.FieldsSeq(maskedTemplate) {
+		if bytes.Contains(body, word) && !bytes.Contains(maskedBody, word) {
+			m.collector.addText(0, string(template))
+			return
+		}
+	}
 }
 
 // isQuotable reports whether text, without its key, says anything about a value.

@@ -241,3 +241,10 @@ func TestValueRuleIgnoresInvisibleCharactersAndTheNormalForm(t *testing.T) {
 		"«4111 1111 1111 1111»", "+«44 20 7946 0958»", "«jane@example.org»", "«Zo\u00eb» «Zoe\u0308» Zoe",
 		"«Mun\u0303oz» Munoz")
 }
+
+func TestEscapedJSONOutsideAStringStaysValid(t *testing.T) {
+	actual := compileRules(t, cardRule).MaskString(`body={\"pan\":` + card + `}`)
+	if expected := `body={\"pan\":\"[REDACTED]\"}`; actual != expected {
+		t.Errorf("got %s, expected %s", actual, expected)
+	}
+}

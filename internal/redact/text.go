@@ -165,6 +165,9 @@ func findMask(text []byte, offset int) byteRange {
 	}
 }
 
+// ContainsMask reports whether text has a mask, with or without a hash.
+func ContainsMask(text []byte) bool { return findMask(text, 0).start < len(text) }
+
 func isMask(text []byte) bool { return len(text) > 0 && findMask(text, 0) == byteRange{0, len(text)} }
 
 // replaceRanges replaces a whole JSON value that is no string by a string, so that the JSON stays valid.

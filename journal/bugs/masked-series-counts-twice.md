@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** The limiter hashes the series as they arrive. An erasure gives a label the mask of the tenant's rules if those select it too. Always using
 their key was rejected: senders know it, and could guess erased values.
 
-**Cost.** A tenant with a limit has its changed metric batches decoded twice. Series that an agent masks still arrive as new ones, until the old ones
-have been idle for 20 minutes.
+**Cost.** A tenant with a limit has its changed metric batches decoded twice. Series that an agent masks arrive as new ones, so for 30 minutes after
+a change of the rules, masked series have a second allowance of `max_series`. The removal of a rule has none.
 
 **Test.** `TestMaskedSeriesIsNotNewToTheLimit`, `TestErasureGivesASeriesTheMaskOfTheRuleThatSelectsIt`.
