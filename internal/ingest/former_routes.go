@@ -54,17 +54,9 @@ func (s *Service) listFormerRoutes(batch *routedBatch, payload []byte, oldestTim
 		routes = append(routes, *route)
 	}
 	if route := s.findRouteUnderOtherRules(batch, payload); route != nil {
-		routes = append(routes, *route)
+		routes = s.appendFormerShardings(append(routes, *route), *route, oldestTime)
 	}
-	if batch.Metadata.IsAnonymous && batch.Metadata.IsShared {
-		for _, sharding := range s.options.Catalog.ListFormerShardings() {
-			// batch.Shard has the imported batch index files of its hash range.
-			source := shard.SelectSharedSource(batch.Hash, sharding.ShardCount)
-			if source != batch.Metadata.Stream.Source && precedesUpgrade(oldestTime, sharding.EndTime) {
-				routes = append(routes, shard.Route{Shard: batch.Shard, Source: source, Hash: batch.Hash})
-			}
-		}
-	}
+	routes = s.appendFormerShardings(routes, batch.getRoute(), oldestTime)
 	if batch.FormerSource == "" {
 		return routes
 	}
@@ -76,6 +68,21 @@ func (s *Service) listFormerRoutes(batch *routedBatch, payload []byte, oldestTim
 		routes = append(routes, *route)
 	} else if former.hasSpreadRoute(payload) { // Only its own home shard knows the leases of the former source.
 		routes = append(routes, s.getSpreadRoute(&former, payload))
+	}
+	return routes
+}
+
+// appendFormerShardings appends the names that the source of route had in restored clusters, if it is shared.
+func (s *Service) appendFormerShardings(routes []shard.Route, route shard.Route, oldestTime int64) []shard.Route {
+	if !shard.IsSharedSource(route.Source) {
+		return routes
+	}
+	for _, sharding := range s.options.Catalog.ListFormerShardings() {
+		// route.Shard has the imported batch index files of its hash range.
+		source := shard.SelectSharedSource(route.Hash, sharding.ShardCount)
+		if source != route.Source && precedesUpgrade(oldestTime, sharding.EndTime) {
+			routes = append(routes, shard.Route{Shard: route.Shard, Source: source, Hash: route.Hash})
+		}
 	}
 	return routes
 }

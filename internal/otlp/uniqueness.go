@@ -2,10 +2,12 @@ package otlp
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // timePrecision tells whether two senders can have read the same times from their clocks.
@@ -42,15 +44,24 @@ func (b *Batch) IsUnique(format Format) bool {
 	}
 	hasHost := false
 	for rows := range b.Records.OriginRows() {
-		identity := block.ParseIdentity(block.GetOriginResource(rows.Origin))
+		resource := block.GetOriginResource(rows.Origin)
+		identity := block.ParseIdentity(resource)
 		// The processes of two containers can have the same ID.
-		if len(identity.InstanceID) > 0 || (len(identity.Host) > 0 && len(identity.ProcessID) > 0) {
+		if len(identity.InstanceID) > 0 && !hasDerivedInstance(resource) || (len(identity.Host) > 0 && len(identity.ProcessID) > 0) {
 			return true
 		}
 		hasHost = hasHost || len(identity.Host) > 0
 	}
 	// The deltas of a host's processes add up. Its other series have one value at a time.
 	return hasHost && signal == model.Metrics && !b.Records.HasDeltaPoint()
+}
+
+// hasDerivedInstance reports whether the instance ID of resource is from a Loki label, which names only a host.
+func hasDerivedInstance(resource []byte) bool {
+	return slices.ContainsFunc(block.ParseAttributes(resource, 1), func(attribute block.Attribute) bool {
+		return attribute.Key == semconv.DerivedKeysKey &&
+			slices.Contains(strings.Split(string(attribute.Value.Bytes), ","), semconv.ServiceInstanceID)
+	})
 }
 
 // AreRowsUnique reports whether rows of b.Records would be a unique payload whatever their origins.

@@ -14,6 +14,7 @@ func TestIsUnique(t *testing.T) {
 		host     = `{"key":"host.name","value":{"stringValue":"a"}}`
 		process  = `{"key":"process.pid","value":{"intValue":1}}`
 		instance = `{"key":"service.instance.id","value":{"stringValue":"i"}}`
+		derived  = `{"key":"loki.derived_keys","value":{"stringValue":"host.name,service.instance.id"}}`
 		point    = `"dataPoints":[{"timeUnixNano":"1800000000000000000","asInt":1}]`
 		gauge    = `{"name":"m","gauge":{` + point + `}}`
 		delta    = `{"name":"m","sum":{"aggregationTemporality":1,` + point + `}}`
@@ -38,6 +39,7 @@ func TestIsUnique(t *testing.T) {
 		{"gauge of a host", model.Metrics, host, gauge, true},
 		{"millisecond log of a host", model.Logs, host, formatLogs(1e6, 1e6, 1e6, 1e6), false},
 		{"millisecond log of an instance", model.Logs, instance, formatLogs(1e6), true},
+		{"millisecond log with the Loki label instance", model.Logs, instance + "," + derived, formatLogs(1e6), false},
 		{"whole-second log of an instance", model.Logs, instance, formatLogs(0), false},
 		{"four millisecond times", model.Logs, "", formatLogs(1e6, 2e6, 3e6, 4e6), true},
 		{"microsecond time", model.Logs, "", formatLogs(1e3), true},

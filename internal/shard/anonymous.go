@@ -1,7 +1,51 @@
 package shard
 
-// anonymousSessionSuffix ends the session of the anonymous batches of a host whose own stream declares watermarks.
-const anonymousSessionSuffix = "@anonymous"
+import (
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/shard/batchindex"
+)
+
+const (
+	// anonymousSessionSuffix ends the session of the anonymous batches of a host whose own stream declares watermarks or
+	// is numbered.
+	anonymousSessionSuffix = "@anonymous"
+	// numberedSessionSuffix ends the session of a numbered sender whose stream has begun with another's anonymous batch.
+	numberedSessionSuffix = "@numbered"
+)
+
+// selectSessionLocked keeps the batches of a host's processes without headers from taking the sequence numbers of a
+// sender with the same source. The stream stays with the kind that came first. It can add an unanswered query.
+func (a *attempt) selectSessionLocked() {
+	header, isNumbered := a.header, a.header.Sequence != 0
+	if !a.batch.canSetNumbering || header.IsShared || a.isResent || !isNumbered && !a.batch.isAnonymous {
+		return
+	}
+	header.Stream.Session, header.SetsNumbering = a.session, true
+	stream := a.table.Streams[header.Stream]
+	hasOtherKindInFlight := slices.ContainsFunc(a.leader.listInFlight(a.batch), func(other *Batch) bool {
+		otherHeader := other.entry.header
+		return otherHeader.Stream == header.Stream && otherHeader.SetsNumbering && (otherHeader.Sequence != 0) != isNumbered
+	})
+	switch {
+	case !isNumbered:
+		if (hasOtherKindInFlight || stream != nil && stream.IsNumbered) && !strings.HasSuffix(a.session, anonymousSessionSuffix) {
+			header.Stream.Session += anonymousSessionSuffix
+		}
+	case stream != nil && stream.IsNumbered:
+	case stream != nil && stream.IsHeaderless, stream == nil && hasOtherKindInFlight, a.hasNumberedSessionLocked():
+		header.Stream.Session += numberedSessionSuffix
+	}
+}
+
+// hasNumberedSessionLocked reports whether the sender has moved already. Either stream can have been spilled since.
+func (a *attempt) hasNumberedSessionLocked() bool {
+	key := a.header.Stream
+	key.Session += numberedSessionSuffix
+	return a.table.Streams[key] != nil ||
+		a.table.SpillIndex != 0 && a.findLocked(hashStreamKey(key), batchindex.GetInstant(batchindex.Untimed)) != 0
+}
 
 // limitAnonymousClaims keeps a batch without a stated source from speaking for the other senders of its host, and them
 // from speaking for it. Its watermark only caps the progress of its own origins, and its closure closes only those.

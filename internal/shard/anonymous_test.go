@@ -3,7 +3,9 @@ package shard
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -99,6 +101,53 @@ func TestSpillAwaitsANamedStreamUnlessAnAnonymousOneCarriesItsServices(t *testin
 		table := &Table{Streams: map[model.StreamKey]*Stream{named.Key: named, anonymous.Key: anonymous}}
 		if isAwaited := table.findAwaitedStreams(true); isAwaited[named] != expected || isAwaited[anonymous] {
 			t.Errorf("service=%q gives is_awaited=%v, expected %t for the named stream", service, isAwaited, expected)
+		}
+	}
+}
+
+func TestHeaderlessBatchesTakeNoSequenceNumbers(t *testing.T) {
+	// A number is a numbered batch, "h" one without headers, and "!" marks a gap.
+	for steps, expected := range map[string]string{
+		"1 h !3 2 h 3":                `""=3 "@anonymous"=2`,
+		"h h 1 h !3 2 flush 3 h":      `""=4 "@numbered"=3`,
+		"h 1 2 spill 3 h 4":           `""=2 "@numbered"=4`,
+		"h 1 spill h 2 flush spill 3": `"@numbered"=3`,
+		"1 2":                         `""=2`,
+	} {
+		cluster := newTestCluster(t)
+		cluster.raiseVersion()
+		for index, step := range strings.Fields(steps) {
+			switch step {
+			case "flush":
+				cluster.flushAndRelease(t)
+				cluster.replaceLeader()
+				continue
+			case "spill":
+				spill := Spill{BeforeTime: math.MaxInt64 / 2, BeforeTick: math.MaxInt32, IncludesDeclared: true}
+				leader := cluster.leader.replica
+				leader.mutex.Lock()
+				_, err := leader.proposeCommandLocked(&Command{Spills: []Spill{spill}})
+				if leader.mutex.Unlock(); err != nil {
+					t.Fatal(err)
+				}
+				cluster.commitNext()
+				continue
+			}
+			sequence, _ := strconv.ParseUint(strings.TrimPrefix(step, "!"), 10, 64)
+			batch := newTestBatch(Metadata{Sequence: sequence, IsAnonymous: sequence == 0}, "a", time.Duration(index))
+			for _, isRetry := range []bool{false, true} {
+				receipt, err := cluster.send(t, batch)
+				if (err != nil) != (step[0] == '!') || err == nil && receipt.IsDuplicate != isRetry {
+					t.Errorf("steps=%q index=%d: receipt=%+v error=%v", steps, index, receipt, err)
+				}
+			}
+		}
+		var words []string
+		for key, stream := range cluster.leader.replica.table.Streams {
+			words = append(words, fmt.Sprintf("%q=%d", key.Session, stream.Sequence))
+		}
+		if slices.Sort(words); strings.Join(words, " ") != expected {
+			t.Errorf("steps=%q: sequences are %s, expected %s", steps, words, expected)
 		}
 	}
 }

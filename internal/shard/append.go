@@ -35,6 +35,7 @@ type attempt struct {
 	*replica
 	batch      *Batch
 	header     *Header
+	session    string  // Of header before selectSessionLocked.
 	encoded    *[]byte // From entryBuffers.
 	searches   map[batchindex.Query]batchindex.Search
 	unanswered []batchindex.Query
@@ -61,7 +62,10 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	batch.faultDuration = time.Duration(header.ReceiveTime -
 		state.GetNewestEpoch().GetFaultStartTime(header.Stream.Tenant, header.Stream.Signal, header.ReceiveTime))
 	batch.canHaveFacts = state.GetClusterVersion() >= model.Version050
-	a := attempt{replica: r, batch: batch, header: header, encoded: entryBuffers.Get().(*[]byte)}
+	batch.canSetNumbering = state.GetClusterVersion() >= model.Version060
+	a := attempt{
+		replica: r, batch: batch, header: header, session: header.Stream.Session, encoded: entryBuffers.Get().(*[]byte),
+	}
 	a.encodeBody()
 	sequence := header.Sequence // See moveToResentSession.
 	receipt, err := a.run(ctx)
@@ -182,6 +186,7 @@ func newGapError(header *Header, expectedSequence uint64) error {
 // decideLocked checks the batch against the applied and the in-flight batches. The decision is void if it leaves
 // queries in a.unanswered.
 func (a *attempt) decideLocked() decision {
+	a.selectSessionLocked()
 	stream := a.table.Streams[a.header.Stream]
 	switch {
 	case stream != nil:

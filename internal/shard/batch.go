@@ -112,6 +112,7 @@ type Batch struct {
 	// See limitAnonymousClaims.
 	isAnonymous, hasWatermark, closesOrigins bool
 	faultDuration                            time.Duration // See progress.Delivery.
+	canSetNumbering                          bool          // The cluster version has Header.SetsNumbering.
 	canHaveFacts                             bool          // The cluster version has progress.Fact.
 }
 

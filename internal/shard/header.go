@@ -31,6 +31,8 @@ type Header struct {
 	SkipsSequences bool
 	// SetsStartTime makes ReceiveTime the Stream.StartTime if the batch is the first. It needs model.Version060.
 	SetsStartTime bool
+	// SetsNumbering lets the batch set Stream.IsNumbered or Stream.IsHeaderless. It needs model.Version060.
+	SetsNumbering bool
 	Delivery      progress.Tick
 
 	Times     model.TimeRange // Of the stored records. Empty if there are none.
@@ -81,7 +83,7 @@ func appendHeader(buffer []byte, header *Header) []byte {
 	}
 	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
 	buffer = wire.AppendFlags(buffer, header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate,
-		header.IsAnonymous, false, header.SkipsSequences, header.SetsStartTime)
+		header.IsAnonymous, false, header.SkipsSequences, header.SetsStartTime, header.SetsNumbering)
 	buffer = wire.AppendUvarints(
 		buffer,
 		header.Sequence,
@@ -167,7 +169,7 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 func readHeaderPrefix(reader *wire.Reader) (header *Header, hasServiceHosts bool) {
 	header = &Header{Stream: readStreamKey(reader)}
 	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared, &header.IsLate, &header.IsAnonymous,
-		&hasServiceHosts, &header.SkipsSequences, &header.SetsStartTime)
+		&hasServiceHosts, &header.SkipsSequences, &header.SetsStartTime, &header.SetsNumbering)
 	header.Sequence, header.BaseSequence = reader.ReadUvarint(), reader.ReadUvarint()
 	header.LateCount = reader.ReadUvarint()
 	return header, hasServiceHosts

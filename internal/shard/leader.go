@@ -20,6 +20,7 @@ type leaderState struct {
 	pending       map[model.StreamKey]*pendingBatches // By source key.
 	claimCounts   map[batchindex.Key]int              // By content key. See appendUnlessAtFormerRoute.
 	meters        sourceMeters
+	gapStartTimes map[model.StreamKey]time.Time // See measureGap.
 }
 
 // pendingBatches is the batches of one source and signal that are proposed but not applied, and those waiting to be.
@@ -51,6 +52,7 @@ func (l *leaderState) addStream(stream *Stream, isNew bool) {
 	l.maxIndexTimes[source] = max(l.maxIndexTimes[source], stream.maxIndexTime)
 	if isNew {
 		l.streamCounts[source.Tenant]++
+		delete(l.gapStartTimes, stream.Key)
 	}
 }
 

@@ -213,7 +213,7 @@ func (a *attempt) resolveDoubtLocked(
 
 // moveToResentSession removes the number and the claims of the batch. A retry finds it by its content key.
 func (a *attempt) moveToResentSession() {
-	a.isResent = true
+	a.isResent, a.header.SetsNumbering = true, false
 	a.header.Stream.Session += resentSessionSuffix
 	a.header.Sequence, a.header.BaseSequence, a.header.Services = 0, 0, nil
 	a.header.IsDeclared, a.header.IsClosed = false, false

@@ -6,11 +6,15 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 const (
 	// unknownStreamResumeTimeout is the time after a recovery in which a stream that the table lacks can skip numbers.
 	unknownStreamResumeTimeout = 10 * time.Minute
+	// Until lateResumeTimeout, it can once it has lacked its first batch for minLateResumeWait.
+	lateResumeTimeout, minLateResumeWait = 30 * model.Day, 10 * time.Second
+	maxUnknownStreamCount                = 16 << 10
 	// maxIndexTimeLead exceeds the time by which the records of a stored batch can be ahead of the cluster's clock.
 	maxIndexTimeLead = 2 * time.Hour
 	// maxBackfillPause is the time without a batch after which a backfill counts as finished.
@@ -43,9 +47,28 @@ func (a *attempt) canHaveLostBatchesLocked() bool {
 	}
 	recovery := shard.Recovery
 	if stream := a.table.Streams[a.header.Stream]; stream != nil {
-		return stream.LastIndex < recovery.Index
+		// A retirement raises LastIndex too.
+		return stream.LastIndex < recovery.Index || recovery.Index != 0 && stream.Delivery < progress.ToTick(recovery.LeaseTime)
 	}
-	return recovery.Index != 0 && state.GetLeaseTime()-recovery.LeaseTime < unknownStreamResumeTimeout
+	switch age := state.GetLeaseTime() - recovery.LeaseTime; {
+	case recovery.Index == 0 || age >= lateResumeTimeout:
+		return false
+	case age < unknownStreamResumeTimeout:
+		return true
+	}
+	// The shard or the sender can have been down since. A new stream's first batch is rarely that late.
+	return a.header.Sequence > a.header.BaseSequence+1 && a.leader.measureGap(a.header.Stream) >= minLateResumeWait
+}
+
+// measureGap returns the time since the first call for a stream that the table lacks.
+func (l *leaderState) measureGap(stream model.StreamKey) time.Duration {
+	if _, exists := l.gapStartTimes[stream]; !exists {
+		if l.gapStartTimes == nil || len(l.gapStartTimes) >= maxUnknownStreamCount {
+			l.gapStartTimes = map[model.StreamKey]time.Time{}
+		}
+		l.gapStartTimes[stream] = time.Now()
+	}
+	return time.Since(l.gapStartTimes[stream])
 }
 
 // decideAfterLossLocked decides on a batch above the sequence of a stream for which canHaveLostBatchesLocked is true,

@@ -28,6 +28,9 @@ type Stream struct {
 	IsDelayed  bool // Its last records arrived after MaxTimelyDelay, and no heartbeat has passed them.
 	// IsAnonymous is that of its first header. Other sessions of its source can be those of other processes.
 	IsAnonymous bool
+	// IsNumbered means that a sender numbers its batches, and IsHeaderless that the first had neither a number nor a
+	// stated source. Both are false before model.Version060.
+	IsNumbered, IsHeaderless bool
 
 	Delivery         progress.Tick     // Of the last batch.
 	ClosedDelivery   progress.Tick     // Of the last batch that closed it while it had no declarations.
@@ -152,6 +155,10 @@ func (s *Stream) Advance(header *Header) *Stream {
 func (s *Stream) addBatch(header *Header) {
 	if header.SkipsSequences {
 		s.skippedSequences = append(slices.Clip(s.skippedSequences), sequenceRange{s.Sequence + 1, header.Sequence - 1})
+	}
+	if header.SetsNumbering {
+		s.IsNumbered = s.IsNumbered || header.Sequence != 0
+		s.IsHeaderless = s.IsHeaderless || header.Sequence == 0 && s.Sequence == 0
 	}
 	s.Sequence = max(s.Sequence+1, header.Sequence)
 	s.LateCount += header.LateCount
