@@ -134,6 +134,17 @@ func (c *lossTracker) ListRejoiningReplicas() (hasCatalog bool, shards []model.S
 	return hasCatalog, shards
 }
 
+// ListCommitIndexes returns the index through which each local replica of a shard can serve reads.
+func (c *lossTracker) ListCommitIndexes() map[model.ShardID]uint64 {
+	indexes := map[model.ShardID]uint64{}
+	for _, group := range c.listGroups() {
+		if group.ID() != CatalogGroup {
+			indexes[getGroupShard(group.ID())] = group.Status().CommitIndex
+		}
+	}
+	return indexes
+}
+
 // listGroups returns the local replicas, or none before Run.
 func (c *lossTracker) listGroups() []*consensus.Group {
 	if host := c.host.Load(); host != nil {

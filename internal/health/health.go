@@ -51,6 +51,8 @@ type NodeFailures struct {
 	Audit            string                    `cbor:"42,keyasint,omitempty"` // Of spooling or storing its records.
 	Storage          StorageFailures           `cbor:"20,keyasint,omitempty"`
 	Rejoining        catalog.RejoiningReplicas `cbor:"30,keyasint,omitzero"`
+	// CommitIndexes has that of each replica of a shard. A node of release 0.5.0 reports none.
+	CommitIndexes map[model.ShardID]uint64 `cbor:"32,keyasint,omitempty"`
 	// ObjectStoreAge is the time since the start of the failure in ObjectStore, or else since the last successful
 	// probe.
 	ObjectStoreAge time.Duration `cbor:"31,keyasint,omitempty"`
@@ -77,7 +79,7 @@ func Assess(inputs Inputs) client.Health {
 	a.assessCatalog()
 	a.assessInitialization(inputs)
 	a.assessEpochs(inputs)
-	a.assessShards(inputs.Shards, inputs.Epoch)
+	a.assessShards(inputs)
 	a.assessBacklogs(inputs)
 	a.assessParts(inputs.Parts)
 	a.assessStorage(inputs)
@@ -187,7 +189,8 @@ func (a *assessment) assessEpochs(inputs Inputs) {
 	}
 }
 
-func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch) {
+func (a *assessment) assessShards(inputs Inputs) {
+	shards, epoch := inputs.Shards, inputs.Epoch
 	var withoutQuorum, underReplicated, withFullDisk, withoutReport []string
 	for _, shard := range shards {
 		if isUnreported(shard) {
@@ -198,7 +201,7 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 			return a.nodes[id] == nil
 		}))
 		if 2*upCount <= len(shard.Voters) {
-			withoutQuorum = append(withoutQuorum, name)
+			withoutQuorum, a.Readable = append(withoutQuorum, name), a.Readable && a.canReadLog(shard, inputs)
 			continue
 		}
 		expectedCount := a.observations.GetShardVoterCount(shard)
@@ -225,6 +228,20 @@ func (a *assessment) assessShards(shards []*catalog.Shard, epoch *catalog.Epoch)
 		"Shards with too few usable voters: %s. Without a majority, a shard stops.",
 		"They get a new replica after cluster.replacement_delay if a hot node is free; otherwise add one."+
 			zoneLimitAction)
+}
+
+// canReadLog reports whether parts or a reachable voter have the entries of shard that the newest epoch includes.
+func (a *assessment) canReadLog(shard *catalog.Shard, inputs Inputs) bool {
+	if inputs.Epoch == nil || inputs.Epoch.Cuts.GetIndex(shard.ID) <= shard.FlushedIndex {
+		return true
+	}
+	return slices.ContainsFunc(shard.Voters, func(id model.NodeID) bool {
+		if a.nodes[id] == nil {
+			return false
+		}
+		index, isKnown := inputs.Failures[a.nodes[id].Name].CommitIndexes[shard.ID]
+		return !isKnown || index >= inputs.Epoch.Cuts.GetIndex(shard.ID)
+	})
 }
 
 func (a *assessment) assessBacklogs(inputs Inputs) {
@@ -264,7 +281,8 @@ func (a *assessment) assessParts(parts []*catalog.Part) {
 	}
 	a.addProblem(client.SeverityCritical, "part_unreachable", describeCount(partCounts[0]),
 		"Number of parts without a reachable copy: %s. Reads that need one fail.",
-		"Start the nodes that are down with their disks. Removing them loses these parts.", &a.Readable)
+		"Start the nodes that are down with their disks, and restore the bucket if it fails. Give up parts that are "+
+			`permanently lost with "epochstore admin recover".`, &a.Readable)
 	a.addProblem(client.SeverityWarning, "part_under_replicated", describeCount(partCounts[1]),
 		"Number of parts with one reachable copy: %s.",
 		"They are copied after cluster.replacement_delay if another node has space. An object counts only while the "+

@@ -80,3 +80,22 @@ func TestObjectIsACopyOnlyWhileTheBucketWorks(t *testing.T) {
 		}
 	}
 }
+
+func TestShardWithoutAQuorumIsReadableOnlyWithItsSealedEntries(t *testing.T) {
+	for _, testCase := range []struct {
+		upCount                   int
+		flushedIndex, commitIndex uint64
+		isReadable                bool
+	}{{0, 5, 10, false}, {0, 10, 10, true}, {1, 5, 10, true}, {1, 5, 9, false}} {
+		inputs := newHealthyInputs()
+		inputs.Parts, inputs.Epoch.Cuts, inputs.Shards[0].FlushedIndex = nil, model.Cuts{10}, testCase.flushedIndex
+		report := NodeFailures{CommitIndexes: map[model.ShardID]uint64{0: testCase.commitIndex}}
+		inputs.Failures = map[string]NodeFailures{"a": report}
+		for index, node := range inputs.Nodes {
+			node.Up = index < testCase.upCount
+		}
+		if result := Assess(inputs); result.Readable != testCase.isReadable {
+			t.Errorf("%+v: health=%+v", testCase, result)
+		}
+	}
+}

@@ -33,6 +33,7 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 		failures.Replicas = (*damage).Error()
 	}
 	failures.Rejoining.HasCatalog, failures.Rejoining.Shards = n.control.ListRejoiningReplicas()
+	failures.CommitIndexes = n.control.ListCommitIndexes()
 	if err := n.ingest.CheckBacklog(); err != nil {
 		failures.Backlog = err.Error()
 	}
