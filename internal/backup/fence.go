@@ -144,6 +144,7 @@ func (s *Service) FindLaterBackup(
 	}
 	if newest.point != nil {
 		later.PointTime = model.Time(newest.point.Metadata.Sharding.EndTime)
+		later.Rules = state.FindLaterRules(&newest.point.Metadata)
 	}
 	later.DeletedObjects, err = s.listDeletedObjects(ctx, state, newest.parts)
 	return later, err

@@ -29,6 +29,7 @@ type RecoverCommand struct {
 	CompactedIndexes map[model.ShardID]uint64 `cbor:",omitempty"`
 	// DeletedObjects are those that Nodes have deleted after commands that the catalog has lost.
 	DeletedObjects []model.CopyID `cbor:",omitempty"`
+	LaterRules     *LaterRules    `cbor:",omitempty"`
 }
 
 // ShardRecovery describes the log from which a shard without a majority continues. The indexes are zero if it continues
@@ -188,6 +189,7 @@ func (c *contents) applyRecovery(command *RecoverCommand) error {
 		c.retireNode(id, Fenced)
 	}
 	c.removeDeletedObjects(command)
+	c.applyLaterRules(command.LaterRules)
 	for _, part := range c.listLostParts(command) {
 		c.addLostIndex(part)
 		c.deletePart(part)

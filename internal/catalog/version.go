@@ -20,7 +20,7 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
-	if c.LateBatches != nil || c.Erasure.needsVersion060() ||
+	if c.LateBatches != nil || c.Recover != nil && c.Recover.LaterRules != nil || c.Erasure.needsVersion060() ||
 		c.Seal != nil && slices.ContainsFunc(c.Seal.Shards, func(report ShardReport) bool { return report.Term != 0 }) {
 		return model.Version060
 	}

@@ -63,6 +63,8 @@ func printRecovery(output io.Writer, recovery client.Recovery) {
 func printRecoveryEffects(output io.Writer, recovery client.Recovery) {
 	if recovery.CatalogSource != "" {
 		fmt.Fprintf(output, "The catalog restarts from %s.\n", recovery.CatalogSource)
+		fmt.Fprintln(output, "Redaction rules, rule files and erasures that were changed since its last contact with "+
+			"the lost nodes can be lost. Check them before you resume ingest.")
 	}
 	for _, shard := range recovery.Shards {
 		if shard.HasLog {

@@ -165,10 +165,10 @@ func (r *recoverer) coordinateRecovery(ctx context.Context, request RecoveryRequ
 		return RecoveryReport{}, err
 	}
 	findings, err := r.prepareBucket(ctx, &plan, request.AcceptsLoss && r.describePlan(plan).EndsSnapshots)
-	if deletedObjects := plan.command.DeletedObjects; err == nil && request.AcceptsLoss && r.bucket != nil {
+	if found := plan.command; err == nil && request.AcceptsLoss && r.bucket != nil {
 		// The survivors can have had contact with a lost node during the fencing.
 		plan, err = r.planRecovery(ctx, lostPeers, r.client.HasReadLease())
-		plan.command.DeletedObjects = deletedObjects
+		plan.command.DeletedObjects, plan.command.LaterRules = found.DeletedObjects, found.LaterRules
 	}
 	if err != nil {
 		return RecoveryReport{}, err
@@ -241,6 +241,7 @@ func (r *recoverer) restartCatalog(ctx context.Context, plan recoveryPlan) error
 	command := catalog.Command{Recover: &catalog.RecoverCommand{
 		Nodes: plan.command.Nodes, WallTime: plan.command.WallTime, IsCatalogRecovered: true,
 		CompactedIndexes: plan.command.CompactedIndexes, DeletedObjects: plan.command.DeletedObjects,
+		LaterRules: plan.command.LaterRules,
 	}}
 	plan.catalog.Entry = catalog.EncodeCommand(command)
 	if err := r.invokeSource(ctx, *plan.catalog); err != nil {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -26,8 +27,9 @@ type RecoveryBucket interface {
 
 // LaterBackup is a backup that the lost nodes have written since their last contact with the survivors.
 type LaterBackup struct {
-	PointTime      model.Time     // Zero without a restore point.
-	DeletedObjects []model.CopyID // See catalog.RecoverCommand.
+	PointTime      model.Time          // Zero without a restore point.
+	DeletedObjects []model.CopyID      // See catalog.RecoverCommand.
+	Rules          *catalog.LaterRules // Nil without a restore point.
 }
 
 // BucketFindings is what a recovery has learned from the bucket.
@@ -40,8 +42,9 @@ type BucketFindings struct {
 // SetRecoveryBucket must precede Run on a node with an object store.
 func (r *recoverer) SetRecoveryBucket(bucket RecoveryBucket) { r.bucket = bucket }
 
-// prepareBucket adds to plan the objects that the lost nodes have deleted and, if mustFence, first keeps them from
-// deleting more. An outage of the bucket prevents no recovery: the next backup then writes the fence.
+// prepareBucket adds to plan the objects that the lost nodes have deleted, and the rules that they have changed, and,
+// if mustFence, first keeps them from deleting more. An outage of the bucket prevents no recovery: the next backup then
+// writes the fence.
 func (r *recoverer) prepareBucket(ctx context.Context, plan *recoveryPlan, mustFence bool) (BucketFindings, error) {
 	var findings BucketFindings
 	if r.bucket == nil {
@@ -58,6 +61,7 @@ func (r *recoverer) prepareBucket(ctx context.Context, plan *recoveryPlan, mustF
 		if later != nil {
 			findings.HasLaterBackup, findings.LaterPointTime = true, later.PointTime
 			plan.command.DeletedObjects = append(plan.command.DeletedObjects, later.DeletedObjects...)
+			plan.command.LaterRules = cmp.Or(later.Rules, plan.command.LaterRules)
 		}
 		return err
 	}
