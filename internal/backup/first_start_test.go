@@ -82,6 +82,7 @@ func TestInterruptedRestoreEndsTheWaitByItself(t *testing.T) {
 	objects := startReliableObjectStore(t)
 	newPointCluster(t, objects, 1).backUpEntry()
 	restored := createCluster(t.Context(), t, objects, 2)
+	restored.expectWrites(false)
 	ctx, cancel := context.WithCancel(t.Context())
 	restored.afterImport = cancel
 	if _, err := restored.Restore(ctx, ""); err == nil {

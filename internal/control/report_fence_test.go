@@ -76,13 +76,16 @@ func TestEveryBatchOfASpreadingTenantWaitsForItsReport(t *testing.T) {
 		tenant     string
 		index      uint64
 		leadership Leadership
+		fenceIndex uint64
 		mustWait   bool
 	}{
-		{"spreading", 5, Leadership{}, false},
-		{"spreading", 6, Leadership{}, true},
-		{"other", 6, Leadership{}, false},
-		{"other", 7, newLeadership, true},
+		{"spreading", 5, Leadership{}, 0, false},
+		{"spreading", 6, Leadership{}, 0, true},
+		{"other", 6, Leadership{}, 0, false},
+		{"other", 6, Leadership{}, 1, true},
+		{"other", 7, newLeadership, 0, true},
 	} {
+		client.state.Backups.FenceIndex = testCase.fenceIndex
 		timeout := time.Minute
 		if testCase.mustWait {
 			timeout = 20 * time.Millisecond

@@ -15,3 +15,5 @@ and are sealed with a key that only the lost nodes had.
 **Cost.** The start of an erasure waits up to 3 s for the bucket. If that is down then, and the cluster is lost before it returns, the erasure is still unknown.
 
 **Test.** `TestRestoreReportsTheErasuresThatBeganAfterItsBackup`.
+
+An interrupted erasure also loses the values that it had collected. Its backup has its `AttributeHashes`, so a repetition ends `incomplete` as after a cancellation.

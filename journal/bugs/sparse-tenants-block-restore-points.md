@@ -14,4 +14,4 @@ that, which is the condition that also ends a registration's hold. Beginning at 
 
 **Cost.** For about a second of each such point, every acknowledgement waits for a report to the catalog.
 
-**Test.** `TestRestorePointBeginsWhileEverySealRegistersASpreadSender`. The use of the fence in `WaitForReport` has no test of its own.
+**Test.** `TestRestorePointBeginsWhileEverySealRegistersASpreadSender` and `TestEveryBatchOfASpreadingTenantWaitsForItsReport`.
