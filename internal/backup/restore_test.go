@@ -144,3 +144,21 @@ func TestSecondSuccessorOfARunningClusterDeletesNoObject(t *testing.T) {
 		}
 	}
 }
+
+func TestErasureKnowsThatARestoreHasDroppedTheValuesOfAnEarlierOne(t *testing.T) {
+	for _, values := range [][]catalog.SealedValue{{{}}, nil} {
+		objects := startReliableObjectStore(t)
+		original, restored := newPointCluster(t, objects, 1), newPointCluster(t, objects, 2)
+		erasure := catalog.Erasure{ID: 1, AttributeHashes: []uint64{7}, SealedValues: values}
+		erasure.Selector.Tenant, erasure.Selector.Times = "tenant", model.AllTime
+		requireSuccess(t, original.commit(catalog.Command{Erasure: &catalog.ErasureCommand{Begin: &erasure}}))
+		original.backUpEntry()
+		_, err := restored.Restore(t.Context(), "")
+		requireSuccess(t, err)
+		erasure.ID, erasure.SealedValues = 2, nil
+		requireSuccess(t, restored.commit(catalog.Command{Erasure: &catalog.ErasureCommand{Begin: &erasure}}))
+		if repeated, _ := restored.state.GetErasure(2); repeated.LacksEarlierValues != (len(values) > 0) {
+			t.Errorf("value_count=%d: LacksEarlierValues=%t", len(values), repeated.LacksEarlierValues)
+		}
+	}
+}

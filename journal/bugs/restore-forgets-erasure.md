@@ -16,4 +16,5 @@ and are sealed with a key that only the lost nodes had.
 
 **Test.** `TestRestoreReportsTheErasuresThatBeganAfterItsBackup`.
 
-An interrupted erasure also loses the values that it had collected. Its backup has its `AttributeHashes`, so a repetition ends `incomplete` as after a cancellation.
+An interrupted erasure also loses the values that it had collected. Its backup has its `AttributeHashes`, so a repetition ends `incomplete` as after a cancellation
+(`TestErasureKnowsThatARestoreHasDroppedTheValuesOfAnEarlierOne`).
