@@ -13,14 +13,56 @@ import (
 var operatorPattern = regexp.MustCompile(
 	`^(?:["'\x60]? *(?:[=!]=|=~|!~|=>?|([<>]=?|<>)) *|: +| +((?i:(?:not +)?in|contains|regex)) +)`)
 
-// findField is findKey for the name of a field of a query, such as attr.user.email.
-func findField[Text string | []byte](keys []string, name Text) int {
-	for index := range len(name) {
-		if isSpace[name[index]] {
-			return findKey(keys, name)
+// prefixRule says what can precede the key of a rule in the name of a field.
+type prefixRule uint8
+
+const (
+	noPrefix prefixRule = iota
+	// documentPrefix is one of fieldPrefixes. A key of several parts can also follow those of enclosing maps, as in
+	// request.card.number or LogQL's request_card_number. One such as "name" would then select unrelated fields.
+	documentPrefix
+	// queryPrefix also takes any key for that of a map after one of fieldPrefixes, as in attr.card.cvv.
+	queryPrefix
+)
+
+// fieldPrefixes start the names of attributes in queries and rows.
+var fieldPrefixes = []string{"attr.", "resource.", "event."}
+
+// trimFieldPrefix returns name itself if it has none of fieldPrefixes.
+func trimFieldPrefix(name string) string {
+	for _, prefix := range fieldPrefixes {
+		if key, hasPrefix := strings.CutPrefix(name, prefix); hasPrefix {
+			return key
 		}
 	}
-	return findKeySuffix(keys, name, true)
+	return name
+}
+
+// permits reports whether key can follow text, which ends with a byte of a key.
+func (r prefixRule) permits(text []byte, key string) bool {
+	separator := text[len(text)-1]
+	if r == noPrefix || separator != '.' && separator != '_' {
+		return false
+	}
+	start := len(text)
+	for start > 0 && isKeyByte(text[start-1]) {
+		start--
+	}
+	path := trimFieldPrefix(string(text[start:]))
+	return path == "" || strings.ContainsAny(key, "._-") || r == queryPrefix && separator == '.' &&
+		len(path) < len(text)-start
+}
+
+// findField is findKey for a name such as attr.user.email. In the field of a filter, one without a prefix is intrinsic.
+func findField(keys []string, name []byte, rule prefixRule, needsPrefix bool) int {
+	switch {
+	case needsPrefix && len(trimFieldPrefix(string(name))) == len(name):
+		return -1
+	case bytes.ContainsAny(name, " \n"):
+		return findKey(keys, name)
+	default:
+		return findKeySuffix(keys, name, rule)
+	}
 }
 
 func isValueKey(key []byte) bool {
@@ -29,7 +71,7 @@ func isValueKey(key []byte) bool {
 
 // scanCondition returns the offset after the condition whose key ends at keyEnd, or keyEnd if there is none.
 func (s *layerScan) scanCondition(keyEnd int) int {
-	keyIndex := findKeySuffix(s.keys, s.text[:keyEnd], true)
+	keyIndex := findKeySuffix(s.keys, s.text[:keyEnd], s.prefixRule)
 	if keyIndex < 0 {
 		return keyEnd
 	}

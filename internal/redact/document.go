@@ -21,8 +21,10 @@ var structuralKeys = []string{
 	"exampletraceid",
 }
 
-// matchesField is MatchesKey for a key that can have a prefix, as attr.user.email has.
-func (m *Masker) matchesField(field string) bool { return findField(m.attributeKeys, field) >= 0 }
+// matchesField is findField for a document.
+func (m *Masker) matchesField(name string, needsPrefix bool) bool {
+	return m.HasAttributeRule() && findField(m.attributeKeys, []byte(name), documentPrefix, needsPrefix) >= 0
+}
 
 // jsonContext is what the enclosing fields say about a JSON value.
 type jsonContext struct {
@@ -52,8 +54,9 @@ func (m *Masker) visitChildren(
 	parent gjson.Result, context jsonContext, visit func(key, value gjson.Result, _ jsonContext),
 ) {
 	namesSelectedField := false
-	parent.ForEach(func(_, value gjson.Result) bool {
-		namesSelectedField = parent.IsObject() && value.Type == gjson.String && m.matchesField(value.Str)
+	parent.ForEach(func(key, value gjson.Result) bool {
+		namesSelectedField = parent.IsObject() && value.Type == gjson.String &&
+			m.matchesField(value.Str, key.Str == "field")
 		return m.HasAttributeRule() && !namesSelectedField
 	})
 	parent.ForEach(func(key, value gjson.Result) bool {
@@ -64,19 +67,16 @@ func (m *Masker) visitChildren(
 		name := strings.ToLower(strings.ReplaceAll(key.Str, "_", ""))
 		isValue := name == "value" || name == "values"
 		isAttribute := context.isUserData || strings.Contains(name, ".")
-		prefix, unprefixedKey, _ := strings.Cut(key.Str, ".")
-		if prefix != "attr" && prefix != "resource" {
-			unprefixedKey = key.Str
-		}
+		hasSelectedKey := isAttribute && m.matchesField(key.Str, context.name == "group")
 		visit(key, value, jsonContext{
 			name:        name,
 			isNote:      !isAttribute && (name == "text" && context.name == "entries" || name == "confirmedcause"),
-			isCollected: context.isCollected || isAttribute && m.MatchesKey(unprefixedKey),
+			isCollected: context.isCollected || hasSelectedKey,
 			isStructural: !isAttribute && (slices.Contains(structuralKeys, name) ||
 				name == "id" && (context.name == "" || context.name == "reports")),
 			isUserData: isAttribute || isValue ||
 				slices.Contains([]string{"group", "attributes", "labels", "body"}, name),
-			isSelected: context.isSelected || isAttribute && m.matchesField(key.Str) || isValue && namesSelectedField,
+			isSelected: context.isSelected || hasSelectedKey || isValue && namesSelectedField,
 		})
 		return true
 	})
@@ -104,7 +104,7 @@ func (m *Masker) appendSelectedValues(values []string, value gjson.Result, conte
 			m.collector.addValue(0, []byte(value.String())) // The row can have expired.
 		}
 	case strings.Contains(value.Str, "="):
-		scanner := fieldScanner{keys: m.attributeKeys, isProse: true}
+		scanner := fieldScanner{keys: m.attributeKeys, isProse: true, prefixRule: documentPrefix}
 		scanner.visitValue = func(_ int, operand []byte, location byteRange) {
 			if strings.HasSuffix(strings.TrimSuffix(value.Str[:location.start], `"`), "=") {
 				values = append(values, string(operand))
@@ -143,7 +143,7 @@ func (m *Masker) appendValue(buffer []byte, value gjson.Result, context jsonCont
 	if _, err := time.Parse(time.RFC3339Nano, value.Str); err == nil && !context.isUserData {
 		return append(buffer, value.Raw...)
 	}
-	return appendJSONString(buffer, value, m.maskProse(value.Str, context.isNote))
+	return appendJSONString(buffer, value, m.maskProse(value.Str, documentPrefix, context.isNote))
 }
 
 // appendJSONString keeps the encoding of original if text equals it.

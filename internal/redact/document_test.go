@@ -109,3 +109,18 @@ func TestErasureCollectsATemplateThatHasCutItsValue(t *testing.T) {
 		t.Errorf("values=%v, expected only the first template", collector.Values)
 	}
 }
+
+func TestShortKeySelectsNoOtherFieldOfADocument(t *testing.T) {
+	masker := compileRules(t, redact.Rule{Attribute: "name"}, redact.Rule{Attribute: "id"})
+	const document = `{"summary":"ledger fails POST with merchant.id=m77 and id=VALUE","group":{"name":"POST"},` +
+		`"attributes":{"change.id":"abc123","id":"VALUE"},"row":{"resource.service.name":"ledger","attr.name":"VALUE"},` +
+		`"filter":[{"field":"name","value":"POST"},{"field":"attr.merchant.id","value":"m77"},` +
+		`{"field":"resource.id","value":"VALUE"}]}`
+	actual, _ := masker.MaskJSON([]byte(document))
+	if expected := strings.ReplaceAll(document, "VALUE", redact.Mask); string(actual) != expected {
+		t.Errorf("got\n%s, expected\n%s", actual, expected)
+	}
+	// In a person's query, the field can be the key of a map.
+	checkProseMasks(t, masker, `{"field":"attr.user.name","value":"«asha»"}`, `attr.user.name=«asha» service.name=a`,
+		`{"field":"name","value":"POST"}`)
+}

@@ -16,6 +16,7 @@ type fieldScanner struct {
 	// visitLiteral gets each JSON value whose mask needs quotation marks: a number, or a selected container. It is
 	// optional.
 	visitLiteral func(jsonLiteral)
+	prefixRule   prefixRule // Of the keys of conditions.
 	frames       []frame
 }
 
@@ -232,7 +233,7 @@ func (s *layerScan) scanString(start int) int {
 	key, content := s.getKey(start), s.text[start+1:end]
 	if s.isProse && key != nil && len(s.frames) > s.firstFrame && !isValueKey(key) {
 		object := &s.frames[len(s.frames)-1]
-		object.keyNumber = max(object.keyNumber, findField(s.keys, content)+1)
+		object.keyNumber = max(object.keyNumber, findField(s.keys, content, s.prefixRule, string(key) == "field")+1)
 	}
 	if s.isProse || bytes.ContainsAny(content, `=:%\[`) {
 		s.scanLayer(key, s.decodeBackslashes, byteRange{start + 1, end})
@@ -259,7 +260,7 @@ func (s *layerScan) scanField(operator int) int {
 		keyIndex = s.findPath(s.key.text)
 	case text[operator] == '=':
 		s.key = fieldKey{readAssignedKey(text[:operator]), operator + 1, false}
-		keyIndex = max(s.findPath(s.key.text), findKeySuffix(s.keys, text[:operator], false))
+		keyIndex = max(s.findPath(s.key.text), findKeySuffix(s.keys, text[:operator], noPrefix))
 	default:
 		return operator + 1
 	}
@@ -334,17 +335,13 @@ func (f *fieldScanner) hasPath(path string, keys []byte) bool {
 	}
 }
 
-// findKeySuffix returns the index of the key with which text ends, or -1. A key that permits a prefix can follow
-// a dot, as in attr.cvv, and one of several parts also an underscore, as in LogQL's request_card_number.
-func findKeySuffix[Text string | []byte](keys []string, text Text, permitsPrefix bool) int {
+// findKeySuffix returns the index of the key with which text ends, after a prefix that rule permits, or -1.
+func findKeySuffix(keys []string, text []byte, rule prefixRule) int {
 	for index, key := range keys {
 		start := len(text) - len(key)
-		if start < 0 || foldKeyByte(text[len(text)-1]) != foldKeyByte(key[len(key)-1]) ||
-			!isSameKey(text[start:], key) {
-			continue
-		}
-		if start == 0 || !isKeyByte(text[start-1]) ||
-			permitsPrefix && (text[start-1] == '.' || text[start-1] == '_' && strings.ContainsAny(key, "._-")) {
+		if start >= 0 && foldKeyByte(text[len(text)-1]) == foldKeyByte(key[len(key)-1]) &&
+			isSameKey(text[start:], key) &&
+			(start == 0 || !isKeyByte(text[start-1]) || rule.permits(text[:start], key)) {
 			return index
 		}
 	}

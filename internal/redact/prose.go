@@ -9,17 +9,17 @@ import (
 
 // MaskProse is MaskString for a note, a query or a sentence that the store has written. It also masks the operands of
 // conditions on selected keys, the quoted values, and each spelling that the store gives a value.
-func (m *Masker) MaskProse(text string) string { return m.maskProse(text, false) }
+func (m *Masker) MaskProse(text string) string { return m.maskProse(text, queryPrefix, false) }
 
 // MaskNote is MaskProse for a person's text, which the store has not truncated.
-func (m *Masker) MaskNote(text string) string { return m.maskProse(text, true) }
+func (m *Masker) MaskNote(text string) string { return m.maskProse(text, queryPrefix, true) }
 
-func (m *Masker) maskProse(text string, isUntruncated bool) string {
+func (m *Masker) maskProse(text string, rule prefixRule, isUntruncated bool) string {
 	if m == nil {
 		return text
 	}
 	proseMasker := *m
-	proseMasker.isProse, proseMasker.isUntruncated = true, isUntruncated
+	proseMasker.isProse, proseMasker.prefixRule, proseMasker.isUntruncated = true, rule, isUntruncated
 	return proseMasker.MaskString(text)
 }
 

@@ -65,8 +65,9 @@ type Masker struct {
 	collector                    *ValueCollector // Optional.
 	tenantRules                  *Masker         // Optional. See WithTenantRules.
 	scope                        Scope
-	isProse                      bool // See MaskProse.
-	isUntruncated                bool // See MaskNote.
+	isProse                      bool       // See MaskProse.
+	isUntruncated                bool       // See MaskNote.
+	prefixRule                   prefixRule // In prose.
 }
 
 type pattern struct {

@@ -187,7 +187,7 @@ func TestMaskOfAConditionEndsWithItsOperand(t *testing.T) {
 		"name > 100",
 		`{"filter":[{"field":"attr.user.email","op":"exists","value":true},{"field":"service","op":"=","value":"a"}]}`,
 		"{\n \"value\": \"«a@b.c»\",\n \"op\": \"=\",\n \"field\": \"attr.user.email\"\n}",
-		`{"field":"attr.user.email","value":"«a@b»`,
+		`{"field":"attr.user.email","value":"«a@b»`, `{"key":"user.email","value":"«a»"}`,
 		`{"filter":["attr.user.email contains «asha rao»","service=a","attr.user.email in «(a, b)»"],"limit":1}`,
 		"/api/v1/export?filter=attr.user.email=«asha rao»&filter=service=a", `{"query":"m{user_email=\"«a»\"} > 1"}`)
 }

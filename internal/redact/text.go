@@ -89,8 +89,12 @@ func (m *Masker) appendFieldRanges(ranges []byteRange, text []byte) []byteRange 
 	return append(ranges, m.findFieldRanges(text)...)
 }
 
+func (m *Masker) newFieldScanner() *fieldScanner {
+	return &fieldScanner{keys: m.attributeKeys, prefixRule: m.prefixRule, isProse: m.isProse}
+}
+
 func (m *Masker) findFieldRanges(text []byte) (ranges []byteRange) {
-	scanner := fieldScanner{keys: m.attributeKeys, isProse: m.isProse}
+	scanner := m.newFieldScanner()
 	scanner.visitValue = func(keyIndex int, value []byte, location byteRange) {
 		// The operand of a condition need not be a stored value.
 		if ranges = append(ranges, location); !m.isProse {
@@ -174,7 +178,7 @@ func isMask(text []byte) bool { return len(text) > 0 && findMask(text, 0) == byt
 func (m *Masker) replaceRanges(text []byte, ranges []byteRange, isIdentifier bool) []byte {
 	var literals []jsonLiteral
 	if !isIdentifier && bytes.ContainsAny(text, `:=[%`) {
-		scanner := fieldScanner{keys: m.attributeKeys, isProse: m.isProse}
+		scanner := m.newFieldScanner()
 		scanner.visitLiteral = func(literal jsonLiteral) { literals = append(literals, literal) }
 		scanner.scan(newLayer(text))
 		slices.SortFunc(literals, func(a, b jsonLiteral) int { return cmp.Or(a.start-b.start, b.end-a.end) })
