@@ -355,7 +355,9 @@ func TestApplicationLearnsOfInvalidRequests(t *testing.T) {
 	h := newHarness(t)
 	ingester := h.receiveRequests(newLogRequest(1e18, ""))
 	for _, phase := range []string{"before the first acknowledgement", "after it"} {
-		result, err := ingester.Write(t.Context(), newLogRequest(time.Now().Add(model.Day).UnixNano(), ""))
+		request := newLogRequest(time.Now().Add(model.Day).UnixNano(), "")
+		request.Body = []byte(strings.Replace(string(request.Body), `"logRecords": [`, `"logRecords": [{}, `, 1))
+		result, err := ingester.Write(t.Context(), request)
 		if err != nil || result.RejectedCount != 1 || !strings.Contains(result.RejectedMessage, "clock") {
 			t.Errorf("%s: a record of tomorrow has result=%+v and error=%v, expected a rejection", phase, result, err)
 		}

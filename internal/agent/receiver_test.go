@@ -353,7 +353,7 @@ func TestWithheldWatermarkFollowsWithoutAnotherBatch(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			go ingester.runWatermarkRelease(t.Context())
 			for step := range strings.FieldsSeq(steps) {
-				request := newLogRequest(1e18, "")
+				request := newLogRequest(time.Now().UnixNano(), "")
 				request.Source = "tailer"
 				switch step {
 				case "second":
