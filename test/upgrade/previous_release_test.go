@@ -25,23 +25,32 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// previousReleaseCommit is release 0.4.0.
-const previousReleaseCommit = "445fe1f5"
+// earlierRelease is one from which a cluster can roll to this one.
+type earlierRelease struct {
+	commit string
+	// changedReads matches the paths whose results differ between the two releases.
+	changedReads *regexp.Regexp
+}
 
-// buildPreviousRelease skips the test if the checkout lacks the history.
-func buildPreviousRelease(t *testing.T) string {
+var (
+	release040 = earlierRelease{"445fe1f5", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`)}
+	release050 = earlierRelease{"a33b9ddc", regexp.MustCompile(`/origins|/coverage|/services|/investigations$`)}
+)
+
+// buildRelease skips the test if the checkout lacks the history.
+func buildRelease(t *testing.T, commit string) string {
 	directory := t.TempDir()
 	archive, executable := filepath.Join(directory, "source.tar"), filepath.Join(directory, "epochstore")
 	output, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", "-o", archive,
-		previousReleaseCommit).CombinedOutput()
+		commit).CombinedOutput()
 	if err != nil {
-		t.Skipf("commit=%s is not available: %v: %s", previousReleaseCommit, err, output)
+		t.Skipf("commit=%s is not available: %v: %s", commit, err, output)
 	}
 	runTar(t, "-xf", archive, "-C", directory)
 	output, err = exec.CommandContext(t.Context(), "go", "-C", directory, "build", "-buildvcs=false", "-o", executable,
 		"./cmd/epochstore").CombinedOutput()
 	if err != nil {
-		t.Fatalf("build commit=%s: %v\n%s", previousReleaseCommit, err, output)
+		t.Fatalf("build commit=%s: %v\n%s", commit, err, output)
 	}
 	return executable
 }
@@ -90,6 +99,7 @@ func (k senderKind) buildBatch(service string, number int) client.Batch {
 // mixedCluster is a cluster of two releases, with all that it has acknowledged and returned.
 type mixedCluster struct {
 	rollingCluster
+	previous     earlierRelease
 	store        *client.Client
 	batches      [][]client.Batch // By senderKinds.
 	commitTokens []string
@@ -133,9 +143,6 @@ func (c *mixedCluster) runUnderLoad(step func()) {
 	defer isStopping.Store(true)
 	step()
 }
-
-// changedReadPattern matches the paths whose results differ between the two releases.
-var changedReadPattern = regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`)
 
 // listPinnedReads starts with the counts of each service.
 func listPinnedReads(snapshot string) []read {
@@ -181,7 +188,7 @@ func (c *mixedCluster) checkPinnedRead(pinnedRead read, issuer string) {
 	for index, node := range c.Nodes {
 		actual, err := pinnedRead.send(c.t, c.clients[index])
 		isReadable := node.Argv[0] == issuer ||
-			node.Argv[0] == devclustertest.GetExecutable() && !changedReadPattern.MatchString(pinnedRead.Path)
+			node.Argv[0] == devclustertest.GetExecutable() && !c.previous.changedReads.MatchString(pinnedRead.Path)
 		if isReadable && !bytes.Equal(actual, pinnedRead.Response) || !isReadable && !client.HasStatus(err, http.StatusGone) {
 			c.t.Fatalf("%s with is_readable=%t returned error=%v and %.1000s for %s %s, first %.1000s",
 				node.Name, isReadable, err, actual, pinnedRead.Path, pinnedRead.Request, pinnedRead.Response)
@@ -189,27 +196,42 @@ func (c *mixedCluster) checkPinnedRead(pinnedRead read, issuer string) {
 	}
 }
 
-func TestPreviousReleaseRollsToThisOneAndBack(t *testing.T) {
-	previous, current := buildPreviousRelease(t), devclustertest.GetExecutable()
-	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 4, Executable: previous},
+// startMixedCluster returns a cluster of the previous release that has records and a snapshot.
+func startMixedCluster(t *testing.T, previous earlierRelease) *mixedCluster {
+	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 4, Executable: buildRelease(t, previous.commit)},
 		rollingConfiguration)
 	c := &mixedCluster{
 		rollingCluster: rollingCluster{Cluster: processes, t: t, clients: connectToEachNode(t, processes)},
-		store:          store, batches: make([][]client.Batch, len(senderKinds)),
+		previous:       previous, store: store, batches: make([][]client.Batch, len(senderKinds)),
 		pinnedReads: map[string][]read{}, issuers: map[string]string{},
 	}
 	c.sendReinterpretedRecords()
 	c.runUnderLoad(func() { time.Sleep(loadTimePerStep) })
 	c.checkSnapshots(0)
+	return c
+}
+
+// rollForwardAndBack rolls to this release, back, and forward again. It calls checkNode after each restart.
+func (c *mixedCluster) rollForwardAndBack(checkNode func(index int, isUpgraded bool)) {
+	previous, current := c.Nodes[0].Argv[0], devclustertest.GetExecutable()
 	for _, executable := range []string{current, previous, current} {
 		for index := range c.Nodes {
 			c.runUnderLoad(func() { c.restartNode(index, executable) })
 			c.checkSnapshots(index)
-			if executable == current {
-				c.checkNewFeaturesBeforeFinalization(index)
-			}
+			checkNode(index, executable == current)
 		}
 	}
+}
+
+func TestRelease040RollsToThisOneAndBack(t *testing.T) {
+	t.Parallel()
+	c, current := startMixedCluster(t, release040), devclustertest.GetExecutable()
+	store := c.store
+	c.rollForwardAndBack(func(index int, isUpgraded bool) {
+		if isUpgraded {
+			c.checkNewFeaturesBeforeFinalization(index)
+		}
+	})
 	const logRetention = 30 * model.Day
 	c.runUnderLoad(func() { c.shortenLogRetention(logRetention) })
 	c.checkNewFeaturesBeforeFinalization(0)

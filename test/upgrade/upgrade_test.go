@@ -88,8 +88,8 @@ var snapshotIDPattern = regexp.MustCompile(`(/snapshots/|"snapshot": ?")[0-9a-f]
 // releasesWithOtherRules wrote snapshots that this release must refuse, because it lacks their query rules.
 var releasesWithOtherRules = regexp.MustCompile(`^0\.[123]\.0\b`)
 
-// releaseWithOtherReads wrote snapshots under which this release must refuse the reads of changedReadPattern.
-var releaseWithOtherReads = regexp.MustCompile(`^0\.4\.0\b`)
+// releasesByFixture wrote snapshots under which this release must refuse only their changedReads.
+var releasesByFixture = map[string]earlierRelease{"0.4.0.tar.gz": release040, "0.5.0.tar.gz": release050}
 
 // check expects the stored response or, if isRefused, the refusal of the stored snapshot. The snapshot newID must have the
 // same data. It returns the response under newID.
@@ -187,8 +187,9 @@ func checkFixture(t *testing.T, path string) {
 	}
 	checkReads := func(newID string) (responses [][]byte) {
 		for _, storedRead := range expected.Reads {
+			writer, hasChangedReads := releasesByFixture[filepath.Base(path)]
 			isRefused := releasesWithOtherRules.MatchString(filepath.Base(path)) ||
-				releaseWithOtherReads.MatchString(filepath.Base(path)) && changedReadPattern.MatchString(storedRead.Path)
+				hasChangedReads && writer.changedReads.MatchString(storedRead.Path)
 			responses = append(responses, storedRead.check(t, store, isRefused, newID))
 		}
 		return responses
