@@ -51,11 +51,13 @@ var issuerRanges = [...]issuerRange{
 	{9704, 9704, 1<<16 | 1<<19}, {9792, 9792, 1 << 16}, // Napas, Troy.
 }
 
-// separators are what people put between the groups of a card number: as itself, and encoded once or twice.
+// separatorCharacters are what people put between the groups of a card number.
+const separatorCharacters = " ._+\t\u00a0\u2009\u202f\u2010\u2011\u2013-"
+
+// separators are separatorCharacters as themselves, and encoded once or twice.
 var separators = func() (spellings []string) {
-	const characters = " -._+\t\u00a0\u2009\u202f\u2010\u2011\u2013"
-	spellings = append(strings.Split(characters, ""), `\t`, `\\t`)
-	for _, character := range characters {
+	spellings = append(strings.Split(separatorCharacters, ""), `\t`, `\\t`)
+	for _, character := range separatorCharacters {
 		var escapes []string
 		if character != '.' && character != '_' { // No encoder escapes those.
 			encoded := fmt.Sprintf("% x", string(character))

@@ -45,7 +45,7 @@ func (r prefixRule) permits(text []byte, key string) bool {
 		return false
 	}
 	start := len(text)
-	for start > 0 && isKeyByte(text[start-1]) {
+	for start > max(len(text)-MaxRuleBytes, 0) && isKeyByte(text[start-1]) {
 		start--
 	}
 	path := trimFieldPrefix(string(text[start:]))
@@ -140,7 +140,9 @@ var endsBracket = [...][256]bool{newByteSet("`\n"), newByteSet(")\n")}
 var maskOrSyntaxExpression = regexp.MustCompile(`\\*\[REDACTED(?::[a-p]{16})?\\*\]|\(\?:|[.+*^$|()]`)
 
 // namesValue is false for an operand that only asks whether there is a value, or that selects masked ones.
-func namesValue(operand []byte) bool { return len(maskOrSyntaxExpression.ReplaceAll(operand, nil)) > 0 }
+func namesValue(operand []byte) bool {
+	return len(operand) > MaxQuotedValueBytes || len(maskOrSyntaxExpression.ReplaceAll(operand, nil)) > 0
+}
 
 func (s *layerScan) reportOperand(keyIndex int, value byteRange, isLiteral bool) {
 	text := s.text[value.start:value.end]

@@ -113,7 +113,8 @@ func TestErasureCollectsATemplateThatHasCutItsValue(t *testing.T) {
 func TestShortKeySelectsNoOtherFieldOfADocument(t *testing.T) {
 	masker := compileRules(t, redact.Rule{Attribute: "name"}, redact.Rule{Attribute: "id"})
 	const document = `{"summary":"ledger fails POST with merchant.id=m77 and id=VALUE","group":{"name":"POST"},` +
-		`"attributes":{"change.id":"abc123","id":"VALUE"},"row":{"resource.service.name":"ledger","attr.name":"VALUE"},` +
+		`"attributes":{"change.id":"abc123","id":"VALUE"},` +
+		`"row":{"resource.service.name":"ledger","attr.name":"VALUE"},` +
 		`"filter":[{"field":"name","value":"POST"},{"field":"attr.merchant.id","value":"m77"},` +
 		`{"field":"resource.id","value":"VALUE"}]}`
 	actual, _ := masker.MaskJSON([]byte(document))

@@ -177,7 +177,7 @@ func (s *layerScan) isInJSONArray() bool {
 func (s *layerScan) openFrame(offset int) {
 	const maxFrameCount = 256
 	if len(s.frames) >= maxFrameCount && len(s.frames) > s.firstFrame { // Brackets that never close.
-		s.closeFrame()
+		s.frames = s.frames[:len(s.frames)-1]
 	}
 	s.frames = append(s.frames, frame{key: s.getKey(offset), isJSONArray: s.text[offset] == '[' &&
 		s.visitLiteral != nil &&

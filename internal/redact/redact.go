@@ -122,9 +122,10 @@ func (m *Masker) addRule(rule Rule) error {
 		m.attributeKeys = append(m.attributeKeys, attribute)
 		m.addTerm(attribute[strings.LastIndexAny(attribute, "._-")+1:]) // The rest can be the keys of enclosing maps.
 	case value != "":
-		return m.addPattern(buildValuePattern(value), false)
+		text, filter := buildValuePattern(value)
+		return m.addPattern(text, filter, false)
 	case rule.Pattern != "":
-		return m.addPattern(rule.Pattern, rule.Luhn)
+		return m.addPattern(rule.Pattern, rule.Pattern, rule.Luhn)
 	case rule.Luhn:
 		m.findsCards = true
 	default:
@@ -133,12 +134,14 @@ func (m *Masker) addRule(rule Rule) error {
 	return nil
 }
 
-func (m *Masker) addPattern(text string, needsLuhn bool) error {
+// addPattern skips the texts in which the pattern filter has no match.
+func (m *Masker) addPattern(text, filter string, needsLuhn bool) error {
 	result, tree, err := compilePattern(text)
 	if err != nil {
 		return err
 	}
-	result.automaton, result.needsLuhn = dfa.Compile(tree), needsLuhn
+	filterTree, _ := syntax.Parse(filter, syntax.Perl) // It is as valid as text.
+	result.automaton, result.needsLuhn = dfa.Compile(filterTree), needsLuhn
 	m.patterns = append(m.patterns, result)
 	m.addTerm(findRequiredText(tree))
 	return nil

@@ -12,31 +12,41 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// buildValuePattern returns the pattern of Rule.Value.
-func buildValuePattern(value string) string {
+const (
+	// separatorsPattern matches any sequence of separators.
+	separatorsPattern = `(?:[` + separatorCharacters + `]|&nbsp;|%[[:xdigit:]]{2}|%25[[:xdigit:]]{2}|` +
+		`\\+(?:t|xa0|u[[:xdigit:]]{4}))*`
+	plainSeparatorsPattern = `[` + separatorCharacters + `]*`
+	// encodedSeparatorPattern matches the start of the first encoded one in a number.
+	encodedSeparatorPattern = `\d` + plainSeparatorsPattern + `(?:%[02CcEe][[:xdigit:]]|\\+[tux]|&nbsp)`
+)
+
+// buildValuePattern returns the pattern of Rule.Value, and one with a smaller automaton that matches at least as much.
+func buildValuePattern(value string) (pattern, filter string) {
 	const minSeparatedDigitCount = 10
-	quotedSeparators, digits := make([]string, len(separators)), value
-	for index, separator := range slices.Sorted(slices.Values(separators)) { // The parser merges adjacent prefixes.
-		quotedSeparators[index], digits = regexp.QuoteMeta(separator), strings.ReplaceAll(digits, separator, "")
+	digits := value
+	for _, separator := range separators {
+		digits = strings.ReplaceAll(digits, separator, "")
 	}
 	isNumber := len(digits) >= minSeparatedDigitCount && len(digits) <= maxCardDigitCount &&
 		strings.Trim(digits, "0123456789") == ""
 	if isNumber && (strings.Count(value, ".") != 3 || len(digits) >= minCardDigitCount) { // No IPv4 address.
-		separator := fmt.Sprintf("(?:%s){0,%d}", strings.Join(quotedSeparators, "|"), maxSeparatorCount)
-		return strings.Join(strings.Split(digits, ""), separator)
+		return strings.Join(strings.Split(digits, ""), separatorsPattern),
+			strings.Join(strings.Split(digits, ""), plainSeparatorsPattern) + "|" + encodedSeparatorPattern
 	}
 	var forms []string
 	for _, form := range slices.Compact([]string{norm.NFC.String(value), value, norm.NFD.String(value)}) {
-		var pattern []byte
+		var formPattern []byte
 		for _, character := range form {
-			if pattern = fmt.Appendf(pattern, "(?:%s)",
+			if formPattern = fmt.Appendf(formPattern, "(?:%s)",
 				strings.Join(listSpellings(character), "|")); isInvisible(character) {
-				pattern = append(pattern, '?')
+				formPattern = append(formPattern, '?')
 			}
 		}
-		forms = append(forms, string(pattern))
+		forms = append(forms, string(formPattern))
 	}
-	return "(?i)" + strings.Join(forms, "|")
+	pattern = "(?i)" + strings.Join(forms, "|")
+	return pattern, pattern
 }
 
 // isInvisible reports a format character, such as a byte order mark or one that a copy from a web page has added.

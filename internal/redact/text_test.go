@@ -92,7 +92,8 @@ func TestPatternAndValueRules(t *testing.T) {
 	checkMasks(t, compileRules(t, redact.Rule{Value: " Asha+1@example.com\r\n"}, redact.Rule{Value: "4111 1111 1111 1112"},
 		redact.Rule{Value: "10.120.130.14"}),
 		"to «asha+1@EXAMPLE.com»", "?to=«Asha%2B1%40example.com»", "asha1@example.com", "«4111111111111112»",
-		"«4111-1111-1111-1112»", "«10.120.130.14» 101.20.130.14")
+		"«4111-1111-1111-1112»", `«4111\u00a01111%25201111%C2%A01112»`,
+		"«10.120.130.14» 101.20.130.14")
 }
 
 func TestMaskingIsIdempotent(t *testing.T) {
