@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 )
@@ -36,6 +37,27 @@ func (c *Client) SetRedactionRules(ctx context.Context, tenant string, rules []R
 	request := Redaction{Rules: append([]RedactionRule{}, rules...)}
 	_, err := c.Call(ctx, http.MethodPut, getRedactionPath(tenant), request, &result)
 	return result, err
+}
+
+// UpdateRedactionRules replaces the rules of tenant by the result of update. It calls update again if another client has
+// changed them meanwhile, so that neither change is lost.
+func (c *Client) UpdateRedactionRules(
+	ctx context.Context, tenant string, update func([]RedactionRule) ([]RedactionRule, error),
+) (result Redaction, _ error) {
+	for {
+		current, err := c.GetRedaction(ctx, tenant)
+		if err == nil {
+			current.Rules, err = update(current.Rules)
+		}
+		if err != nil {
+			return Redaction{}, err
+		}
+		path := fmt.Sprintf("%s?expected_revision=%d", getRedactionPath(tenant), current.Revision)
+		request := Redaction{Rules: append([]RedactionRule{}, current.Rules...)}
+		if _, err = c.Call(ctx, http.MethodPut, path, request, &result); !IsRefusal(err, http.StatusConflict) {
+			return result, err
+		}
+	}
 }
 
 // GetRedaction returns the rules of tenant.

@@ -562,6 +562,11 @@ paths:
     put:
       operationId: setRedactionRules
       summary: Replace the redaction rules of a tenant
+      parameters:
+        - name: expected_revision
+          in: query
+          description: The revision that was read, or 0 for none. If the rules have changed since, the status is 409.
+          schema: {type: integer, minimum: 0}
       requestBody: {content: {application/json: {schema: {$ref: '#/components/schemas/Redaction'}}}}
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Redaction'}}}}

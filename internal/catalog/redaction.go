@@ -18,6 +18,21 @@ type SetRedactionCommand struct {
 	Tenant string
 	Rules  []redact.Rule `cbor:",omitempty"`
 	Key    []byte        // It becomes Redaction.Key if the tenant has none.
+	// ExpectedRevision, if set, is the Redaction.Revision from which Rules were derived. It needs model.Version060.
+	ExpectedRevision *uint64 `cbor:",omitempty"`
+}
+
+// CheckRevision returns CodeConflict if c would overwrite a change that its sender has not seen. current can be nil.
+// Equal rules pass, so that a request can be repeated.
+func (c *SetRedactionCommand) CheckRevision(current *Redaction) error {
+	if current == nil {
+		current = &Redaction{}
+	}
+	if c.ExpectedRevision == nil || *c.ExpectedRevision == current.Revision || slices.Equal(c.Rules, current.Rules) {
+		return nil
+	}
+	return model.Errorf(model.CodeConflict, "the redaction rules of tenant=%q have revision=%d, not expected_revision=%d",
+		c.Tenant, current.Revision, *c.ExpectedRevision)
 }
 
 // Redaction is the rules that apply to a tenant's batches. It outlives its last rule. It is immutable.
@@ -46,6 +61,9 @@ type compiledRedaction struct {
 }
 
 func (c *contents) setRedaction(command *SetRedactionCommand) error {
+	if err := command.CheckRevision(c.Redactions[command.Tenant]); err != nil {
+		return err
+	}
 	next := &Redaction{Rules: command.Rules, Key: command.Key, Revision: c.Index}
 	if previous := c.Redactions[command.Tenant]; previous != nil {
 		next.Key = previous.Key
@@ -85,6 +103,17 @@ func (s *State) GetRedaction(tenant string) *Redaction {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.Redactions[tenant]
+}
+
+// ListRedactionRevisions returns a new map with the Redaction.Revision of each tenant that has one.
+func (s *State) ListRedactionRevisions() map[string]uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	revisions := make(map[string]uint64, len(s.Redactions))
+	for tenant, redaction := range s.Redactions {
+		revisions[tenant] = redaction.Revision
+	}
+	return revisions
 }
 
 // GetMaskers returns the compiled rules of tenant. It fails only for rules that another release has accepted.

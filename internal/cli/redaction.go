@@ -48,13 +48,19 @@ func newRedactionChangeCommand(
 			if len(rules) == 0 || needsLuhn && len(patterns) == 0 {
 				return errors.New("expected --cards, --attribute or --pattern; --luhn needs --pattern")
 			}
-			redaction, err := connection.GetRedaction(command.Context(), arguments[0])
-			for index := 0; index < len(rules) && err == nil; index++ {
-				redaction.Rules, err = applyChange(redaction.Rules, rules[index])
-			}
-			if err == nil {
-				redaction, err = connection.SetRedactionRules(command.Context(), arguments[0], redaction.Rules)
-			}
+			isRetry := false // An earlier attempt can have removed a rule, and have lost its response.
+			redaction, err := connection.UpdateRedactionRules(command.Context(), arguments[0],
+				func(current []client.RedactionRule) ([]client.RedactionRule, error) {
+					for _, rule := range rules {
+						if changed, err := applyChange(current, rule); err == nil {
+							current = changed
+						} else if !isRetry {
+							return nil, err
+						}
+					}
+					isRetry = true
+					return current, nil
+				})
 			return flags.printResult(command, redaction, err, func() { printRedactionRules(command.OutOrStdout(), redaction) })
 		}),
 	}

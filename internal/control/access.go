@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,8 @@ type catalogAccess struct {
 	feedTime     atomic.Pointer[time.Time]
 	feedTerm     atomic.Uint64                        // Of the leader that gave that answer.
 	observations atomic.Pointer[catalog.Observations] // From the last answered heartbeat.
+
+	revisionPolls sync.Map // Of *revisionPoll by model.ShardID.
 }
 
 func newCatalogAccess(options Options) *catalogAccess {

@@ -27,6 +27,8 @@ type Options struct {
 	SeedAddresses []string
 	// SavedAddresses are the last ones of SaveMembership. They are seeds until the next call of that.
 	SavedAddresses []string
+	// RedactionFencePath is the file with the revisions of redaction rules that this node was told. Optional.
+	RedactionFencePath string
 	// SaveMembership durably records the cluster ID and the addresses of the catalog nodes. Optional.
 	SaveMembership func(clusterID uint64, addresses []string) error
 	// SaveClusterVersion durably records the cluster version. It is called often, also with an unchanged one. Optional.

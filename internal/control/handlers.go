@@ -48,6 +48,7 @@ func (c *Client) registerHandlers() {
 		return struct{}{}, local.waitForNode(ctx, request)
 	})
 	rpc.Register(transport, methodFollow, c.serveFeed)
+	c.registerFenceHandlers()
 	rpc.Register(transport, methodWaitForIndex, func(ctx context.Context, index uint64) (struct{}, error) {
 		return struct{}{}, c.WaitForIndex(ctx, index)
 	})

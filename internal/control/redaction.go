@@ -4,17 +4,35 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
-// SetRedactionRules replaces the rules of tenant. Once it has returned nil, every node that is up applies them.
-func (c *catalogAccess) SetRedactionRules(ctx context.Context, tenant string, rules []redact.Rule) error {
-	command := catalog.SetRedactionCommand{Tenant: tenant, Rules: rules, Key: redact.NewKey()}
-	result, err := c.submit(ctx, catalog.Command{SetRedaction: &command})
-	if err != nil {
+// SetRedactionRules replaces the rules of tenant. Once it has returned nil, they apply to every later batch. The error
+// is CodeConflict if expectedRevision is set and outdated.
+func (c *catalogAccess) SetRedactionRules(
+	ctx context.Context, tenant string, rules []redact.Rule, expectedRevision *uint64,
+) error {
+	command := catalog.SetRedactionCommand{
+		Tenant: tenant, Rules: rules, Key: redact.NewKey(), ExpectedRevision: expectedRevision,
+	}
+	if err := c.Sync(ctx); err != nil { // For the cluster version.
 		return err
 	}
-	return c.waitForLeaseHolders(ctx, result.Index)
+	if c.state.GetClusterVersion() < model.Version060 { // The state machine cannot compare the revision yet.
+		if err := command.CheckRevision(c.state.GetRedaction(tenant)); err != nil {
+			return err
+		}
+		command.ExpectedRevision = nil
+	}
+	result, err := c.submit(ctx, catalog.Command{SetRedaction: &command})
+	if err == nil {
+		err = c.waitForLeaseHolders(ctx, result.Index)
+	}
+	if err != nil || c.state.GetClusterVersion() < model.Version060 {
+		return err
+	}
+	return c.fenceShards(ctx, tenant, result.Index)
 }
 
 // ReadRedaction is catalog.State.GetRedaction with every change that has been acknowledged. It fails while a

@@ -42,6 +42,9 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		if err := s.waitForClock(ctx, &incomingBatch.Metadata); err != nil {
 			return nil, err
 		}
+		if err := s.confirmRules(ctx, incomingBatch); err != nil {
+			return nil, err
+		}
 		if err := s.admitOnLeader(ctx, ticket, window, incomingBatch); err != nil {
 			if incomingBatch.canSpread() {
 				s.options.Shards.RecordOverload(incomingBatch.Shard, incomingBatch.Hash)

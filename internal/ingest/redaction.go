@@ -40,6 +40,19 @@ func (s *Service) acquireMaskers(ctx context.Context, batch *routedBatch) (relea
 	return releaseMaskers, nil
 }
 
+// confirmRules updates the rules of batch to those that were acknowledged when it arrived. A leader that was paused or
+// is cut off from the catalog can have had older ones.
+func (s *Service) confirmRules(ctx context.Context, batch *routedBatch) (err error) {
+	tenant := batch.Metadata.Stream.Tenant
+	if s.options.ConfirmRedaction == nil || isInternal(tenant) {
+		return nil
+	}
+	if err = s.options.ConfirmRedaction(ctx, batch.Shard, tenant); err == nil {
+		batch.rules, err = s.options.Catalog.GetMaskers(tenant)
+	}
+	return err
+}
+
 // maskPayload returns the masked form of decompressedData, and puts it into payload if it differs.
 func (b *routedBatch) maskPayload(
 	ticket *admission.Request, payload *shard.Payload, decompressedData []byte,

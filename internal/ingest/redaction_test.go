@@ -38,3 +38,30 @@ func TestLeaderTakesNoBatchWithoutTheRulesOfItsReceiver(t *testing.T) {
 		t.Errorf("error=%v and rules=%+v once the catalog has arrived, expected the card rule", err, batch.rules)
 	}
 }
+
+// A leader that resumes after a pause has rules from before it.
+func TestLeaderMasksByTheRulesThatItHasConfirmed(t *testing.T) {
+	state := catalog.NewState()
+	state.Apply(1, catalog.EncodeCommand(catalog.Command{
+		Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1}, ClusterVersion: model.MaxClusterVersion},
+	}))
+	service := NewService(Options{
+		Transport: rpctest.NewTransport(t, 1), Catalog: state,
+		ConfirmRedaction: func(_ context.Context, _ model.ShardID, tenant string) error {
+			if tenant != "tenant" {
+				return errNoCatalog
+			}
+			state.Apply(2, catalog.EncodeCommand(catalog.Command{
+				SetRedaction: &catalog.SetRedactionCommand{Tenant: tenant, Rules: []redact.Rule{{Luhn: true}}},
+			}))
+			return nil
+		},
+	})
+	for tenant, isAccepted := range map[string]bool{"tenant": true, "other": false, InternalTenantPrefix + "audit": true} {
+		batch := &routedBatch{Metadata: shard.Metadata{Stream: model.StreamKey{Tenant: tenant}}}
+		err := service.confirmRules(t.Context(), batch)
+		if (err == nil) != isAccepted || (batch.rules.Current != nil) != (tenant == "tenant") {
+			t.Errorf("tenant=%q has error=%v and rules=%+v, expected is_accepted=%v", tenant, err, batch.rules, isAccepted)
+		}
+	}
+}

@@ -105,6 +105,8 @@ type Options struct {
 	// ReportRefusal and ReportAcceptance are those of control.Client. Optional.
 	ReportRefusal    func(tenant string, signal model.Signal, retryAfter time.Duration)
 	ReportAcceptance func(tenant string, signal model.Signal)
+	// ConfirmRedaction is control.Client.ConfirmRedaction. Optional.
+	ConfirmRedaction func(ctx context.Context, shard model.ShardID, tenant string) error
 	// AcquireErasureMaskers returns what a leader applies to a batch beside the tenant's rules. It calls release once
 	// the batch is appended or refused. Optional.
 	AcquireErasureMaskers func(ctx context.Context, tenant string) (_ []*redact.Masker, release func(), _ error)

@@ -193,6 +193,7 @@ func (n *node) createControl() error {
 		SaveClusterVersion: n.directory.saveClusterVersion, CheckFailure: n.checkFailure,
 		IsDuplicate:          n.directory.hasMarker(duplicateFileName),
 		SaveDuplicate:        func(isSet bool) error { return n.directory.saveMarker(duplicateFileName, isSet) },
+		RedactionFencePath:   n.directory.getPath(redactionFenceFileName),
 		SeedAddresses:        n.options.JoinAddresses,
 		SavedAddresses:       n.directory.identity.CatalogAddresses,
 		ReportShards:         func() []control.ShardReport { return n.shards.ReportShards() },

@@ -60,6 +60,7 @@ const (
 	batchIndexDirectoryName = "batch-index"
 	limitsDirectoryName     = "limits"
 	rollupDiskDivisor       = 6 // Rollups may take this fraction of the capacity for parts.
+	redactionFenceFileName  = "redaction_revisions.json"
 	coldHorizonFileName     = "cold-horizon"
 	objectScrubFileName     = "object_scrub.json"
 )
@@ -109,6 +110,7 @@ func (n *node) createServices() error {
 		Transport: n.transport, Catalog: n.control.State(), Shards: n.shards, Registerer: n.registry,
 		GetTenant: n.getTenant, Clock: n.control.Clock(), Admission: n.admission,
 		CheckRegistration: n.control.CheckRegistration,
+		ConfirmRedaction:  n.control.ConfirmRedaction,
 		Directory:         n.directory.getPath(limitsDirectoryName),
 		ReportRefusal:     n.control.ReportRefusal, ReportAcceptance: n.control.ReportAcceptance,
 		GetSustainedRowRate: n.mover.GetSustainedRowRate, AcquireErasureMaskers: n.erasures.AcquireMaskers,

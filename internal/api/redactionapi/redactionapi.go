@@ -4,6 +4,7 @@ package redactionapi
 import (
 	"context"
 	"net/http"
+	"strconv"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
@@ -15,7 +16,7 @@ import (
 
 // Catalog is *control.Client.
 type Catalog interface {
-	SetRedactionRules(ctx context.Context, tenant string, rules []redact.Rule) error
+	SetRedactionRules(ctx context.Context, tenant string, rules []redact.Rule, expectedRevision *uint64) error
 	ReadRedaction(ctx context.Context, tenant string) (*catalog.Redaction, error)
 }
 
@@ -45,7 +46,16 @@ func (h handlers) putRules(writer http.ResponseWriter, request *http.Request) er
 	if _, err := redact.Compile(rules, nil); err != nil {
 		return err
 	}
-	if err := h.catalog.SetRedactionRules(request.Context(), tenant, rules); err != nil {
+	var expectedRevision *uint64
+	if parameters := request.URL.Query(); parameters.Has("expected_revision") {
+		text := parameters.Get("expected_revision")
+		revision, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return model.Errorf(model.CodeInvalidArgument, "expected_revision=%.40q is not an unsigned integer", text)
+		}
+		expectedRevision = &revision
+	}
+	if err := h.catalog.SetRedactionRules(request.Context(), tenant, rules, expectedRevision); err != nil {
 		return err
 	}
 	return h.getRules(writer, request)
