@@ -36,7 +36,8 @@ type catalogAccess struct {
 	feedTerm     atomic.Uint64                        // Of the leader that gave that answer.
 	observations atomic.Pointer[catalog.Observations] // From the last answered heartbeat.
 
-	revisionPolls sync.Map // Of *revisionPoll by model.ShardID.
+	fenceFileMutex sync.Mutex // Held while Options.RedactionFencePath is updated.
+	revisionPolls  sync.Map   // Of *revisionPoll by model.ShardID.
 }
 
 func newCatalogAccess(options Options) *catalogAccess {

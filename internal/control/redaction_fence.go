@@ -6,8 +6,11 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -92,14 +95,19 @@ func (c *catalogAccess) saveRevisions(added redactionRevisions) error {
 	if c.options.RedactionFencePath == "" {
 		return nil
 	}
-	return fileutil.UpdateFile(c.options.RedactionFencePath, func([]byte) ([]byte, error) {
-		revisions, err := c.loadRevisions()
-		if err != nil {
-			return nil, err
-		}
-		revisions.addRevisions(added)
-		return wire.MarshalCheckedJSON(fenceFile{revisions})
-	})
+	c.fenceFileMutex.Lock()
+	defer c.fenceFileMutex.Unlock()
+	revisions, err := c.loadRevisions()
+	if err != nil {
+		return err
+	}
+	revisions.addRevisions(added)
+	data, _ := wire.MarshalCheckedJSON(fenceFile{revisions}) // It has only strings and numbers.
+	directory := filepath.Dir(c.options.RedactionFencePath)
+	if err := renameio.WriteFile(c.options.RedactionFencePath, data, 0o600, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return fileutil.SyncDirectory(directory)
 }
 
 // callUntilSufficient repeats call for each peer until it succeeds. It returns the responses once isSufficient accepts

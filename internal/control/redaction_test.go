@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -20,7 +21,11 @@ import (
 // startFencedCatalog returns once the three nodes are voters of shard 0.
 func startFencedCatalog(t *testing.T) []*testNode {
 	nodes := startConfiguredCatalog(t, func(_ int, client *Client) {
-		client.options.RedactionFencePath = filepath.Join(t.TempDir(), "revisions.json")
+		directory := t.TempDir()
+		lock, err := fileutil.LockDirectory(directory) // As a node does.
+		requireSuccess(t, err)
+		t.Cleanup(func() { _ = lock.Close() })
+		client.options.RedactionFencePath = filepath.Join(directory, "revisions.json")
 	})
 	for _, node := range nodes {
 		waitUntil(t, "the shard has three voters", func() bool {
