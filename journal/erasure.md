@@ -64,6 +64,5 @@ The rest is fixed: 2 minutes for unpinned epochs, up to 2 for the replaced parts
 
 - A restore from the last backup before `complete` reports the erasure as interrupted. A restore from one before its start does not know it.
 - A dry run is one HTTP request, without progress.
-- A resend that only its stored rows could identify, as with a new session after a restore, no longer equals them, and is stored again.
 - An object that cannot be read keeps the erasure in `masking_rows` until it is restored, expires, or is accepted as lost.
 - Process memory is not cleared, apart from the caches.

@@ -74,22 +74,35 @@ func (s *State) GetRowPresence(tenant string, signal model.Signal, times model.T
 	if times.IsEmpty() {
 		return RowsHaveFiles
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if times.Start < s.getExpiredTimes(tenant)[signal] || s.hasLoss(tenant, times) {
+	if current := s.getScalars(); times.Start < current.getExpiredTimes(tenant)[signal] || current.hasLoss(tenant, times) {
 		return RowsCanBeRemoved
 	}
-	selector := Selector{Tenant: tenant, Signals: []model.Signal{signal}, Times: times}
-	for part := range s.parts.selectByTime(times) {
-		switch {
-		case !part.IsLive() || !selector.Matches(part):
-		case len(part.Locations) == 0:
+	for _, part := range s.ListLiveParts(Selector{Tenant: tenant, Signals: []model.Signal{signal}, Times: times}) {
+		if len(part.Locations) == 0 {
 			return RowsCanBeRemoved
-		case part.GetTier() == model.Cold:
+		}
+		if part.GetTier() == model.Cold {
 			presence = RowsCanBeDamaged
 		}
 	}
 	return presence
+}
+
+// ListLiveParts returns the live parts and manifest files that can have selected rows.
+func (s *State) ListLiveParts(selector Selector) (parts []*Part) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for part := range s.parts.selectByTime(selector.Times) {
+		if part.IsLive() && selector.Matches(part) {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// CanHaveRowsThrough reports whether p, or a part that it lists, can have rows that were committed up to epoch.
+func (p *Part) CanHaveRowsThrough(epoch model.EpochNumber) bool {
+	return p.Kind == Manifest || p.GetFirstCommitEpoch() <= epoch
 }
 
 func (s *scalars) hasLoss(tenant string, times model.TimeRange) bool {

@@ -36,6 +36,8 @@ const (
 	minHeartbeatSpacing = 400 * time.Microsecond
 	// registrationMargin exceeds the time by which the lease clock of a current State is behind.
 	registrationMargin = 10 * time.Second
+	// registrationTimeout is long, because the batch is stored, and a retry without an ID would be stored again.
+	registrationTimeout = 10 * time.Second
 )
 
 // reportFence is the state of the fence on one node.
@@ -103,7 +105,7 @@ func (c *reporter) WaitForReport(
 	if isHeld() {
 		return nil
 	}
-	sealContext, cancelSeal := context.WithTimeout(ctx, fenceDuration)
+	sealContext, cancelSeal := context.WithTimeout(ctx, registrationTimeout)
 	defer cancelSeal()
 	if c.changed.waitUntil(sealContext, isHeld) != nil {
 		return cmp.Or(ctx.Err(), newUnregisteredError(tenant))

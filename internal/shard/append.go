@@ -57,6 +57,9 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	if err := r.manager.waitForClock(ctx, batch); err != nil {
 		return Receipt{}, err
 	}
+	if err := r.waitUntilSpreadIsHeld(ctx, batch); err != nil {
+		return Receipt{}, err
+	}
 	r.limitAnonymousClaims(batch)
 	state, header := r.manager.options.Catalog.State(), batch.entry.header
 	batch.faultDuration = time.Duration(header.ReceiveTime -
@@ -346,9 +349,6 @@ func (a *attempt) waitLocked(ctx context.Context, isGap bool) (err error) {
 // commitLocked proposes the batch and waits for its outcome. The request's context does not end the wait, because a
 // retry must find the batch in flight until it applies or the term ends.
 func (a *attempt) commitLocked() (Receipt, error) {
-	if err := a.checkSpreadLocked(); err != nil {
-		return Receipt{}, err
-	}
 	leader := a.leader
 	a.batch.entry.term, a.batch.entry.checkedIndex, a.header.LateCount = leader.term, a.table.Index,
 		a.countLateRecordsLocked()

@@ -73,7 +73,7 @@ func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
 		if a.batch.hasUntimedRow() {
 			earlier.receiveTime = a.findFirstReceiveTimeLocked()
 		}
-		if !a.manager.canLackRows(a.batch, earlier.receiveTime) {
+		if a.manager.getAttemptPresence(a.batch, earlier.receiveTime) == catalog.RowsHaveFiles {
 			return doubt
 		}
 		if isInMemory {
@@ -96,7 +96,7 @@ func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
 		earlier.evidence, earlier.lastEpoch = hasUsedSequence, search.LostEpoch
 	case isConflict:
 		return doubt
-	case search.LostEpoch != 0 && a.batch.hasTimedRow():
+	case a.manager.canBeInLostIndex(a.batch, search.LostEpoch):
 		earlier.evidence, earlier.lastEpoch = hasLostIndex, search.LostEpoch
 	case a.canBeRestoredLocked():
 		earlier.evidence = hasRestoredTime
@@ -131,10 +131,25 @@ func (m *Manager) getRowPresence(batch *Batch, times model.TimeRange) catalog.Ro
 	return m.options.Catalog.State().GetRowPresence(stream.Tenant, stream.Signal, times)
 }
 
-// canLackRows reports whether the parts can lack rows of an attempt of batch that was stored at receiveTime.
-func (m *Manager) canLackRows(batch *Batch, receiveTime firstReceiveTime) bool {
-	return m.getRowPresence(batch, batch.getRowTimes()) != catalog.RowsHaveFiles ||
-		batch.hasUntimedRow() && m.getRowPresence(batch, receiveTime.getRange()) != catalog.RowsHaveFiles
+// getAttemptPresence returns that of the rows of an attempt of batch that was stored at receiveTime.
+func (m *Manager) getAttemptPresence(batch *Batch, receiveTime firstReceiveTime) catalog.RowPresence {
+	presence := m.getRowPresence(batch, batch.getRowTimes())
+	if batch.hasUntimedRow() {
+		return max(presence, m.getRowPresence(batch, receiveTime.getRange()))
+	}
+	return presence
+}
+
+// canBeInLostIndex reports whether a surviving part can have rows of batch whose index file of lostEpoch is lost. One
+// row from a fast clock in that file must not make every current batch a possible retry.
+func (m *Manager) canBeInLostIndex(batch *Batch, lostEpoch model.EpochNumber) bool {
+	if lostEpoch == 0 || !batch.hasTimedRow() {
+		return false
+	}
+	stream := &batch.entry.header.Stream
+	selector := catalog.Selector{Tenant: stream.Tenant, Signals: []model.Signal{stream.Signal}, Times: batch.getRowTimes()}
+	return slices.ContainsFunc(m.options.Catalog.State().ListLiveParts(selector),
+		func(entry *catalog.Part) bool { return entry.CanHaveRowsThrough(lostEpoch) })
 }
 
 func (a *attempt) canLackBatch() bool {

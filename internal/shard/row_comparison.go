@@ -78,6 +78,8 @@ func (m *Manager) addStoredRows(
 	if query.IsRestored && !batch.canIdentifyRows(earlier.evidence, listRowIndexes(c.rowCount)) {
 		return nil
 	}
+	query.ChecksOnlyDamage = earlier.evidence == hasKey &&
+		m.getAttemptPresence(batch, earlier.receiveTime) != catalog.RowsCanBeRemoved
 	payload := batch.sentPayload
 	payload.Options.Source = earlier.source
 	// Rows without a time can be searched for only at that of their attempt. An agent repeats it.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
@@ -150,7 +151,8 @@ func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (R
 		receiveTime: boundReceiveTime(response.KeyFileEndTime), counts: *cmp.Or(response.Counts, &storedCounts{}),
 	}
 	switch {
-	case response.IsDuplicate && (response.KeyEpoch == 0 || !m.canLackRows(batch, earlier.receiveTime)):
+	case response.IsDuplicate &&
+		(response.KeyEpoch == 0 || m.getAttemptPresence(batch, earlier.receiveTime) == catalog.RowsHaveFiles):
 		batch.firstCounts = response.Counts
 		return response.Receipt, nil
 	case response.IsClaimed:
@@ -160,7 +162,7 @@ func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (R
 		return Receipt{}, errNoSpreadLease
 	case response.IsDuplicate:
 		earlier.evidence = hasKey
-	case response.LostEpoch != 0 && batch.hasTimedRow():
+	case m.canBeInLostIndex(batch, response.LostEpoch):
 		earlier.evidence = hasLostIndex
 	default:
 		return Receipt{}, nil

@@ -71,12 +71,31 @@ func (m *Manager) WaitForReport(ctx context.Context, tenant string, receipt Rece
 	return m.options.Fence.WaitForReport(ctx, tenant, receipt.isSpread, receipt.Position, receipt.leadership)
 }
 
-// checkSpreadLocked keeps the retries of a spread batch that cannot be acknowledged from storing it each time.
-func (a *attempt) checkSpreadLocked() error {
-	if fence := a.manager.options.Fence; fence != nil && a.header.IsShared {
-		return fence.CheckSpread(a.header.Stream.Tenant, a.shard, a.leader.leadership)
+// waitUntilSpreadIsHeld keeps the retries of a spread batch that cannot be acknowledged from storing it each time. It
+// outlasts an election of the catalog.
+func (r *replica) waitUntilSpreadIsHeld(ctx context.Context, batch *Batch) error {
+	fence, header := r.manager.options.Fence, batch.entry.header
+	if fence == nil || !header.IsShared {
+		return nil
 	}
-	return nil
+	for deadline := time.Now().Add(2 * r.manager.gapTimeout); ; {
+		r.mutex.Lock()
+		leader := r.leader
+		r.mutex.Unlock()
+		if leader == nil {
+			return r.newNotLeaderError()
+		}
+		err := fence.CheckSpread(header.Stream.Tenant, r.shard, leader.leadership)
+		if err == nil || !time.Now().Before(deadline) {
+			return err
+		}
+		if batch.BeforeWait != nil {
+			batch.BeforeWait()
+		}
+		if err := admission.Sleep(ctx, cutPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (m *Manager) waitForCut(ctx context.Context, position model.LogPosition) error {

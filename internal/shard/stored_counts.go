@@ -62,9 +62,9 @@ func (m *Manager) clearRejections(ctx context.Context, batch *Batch) error {
 	if err != nil {
 		return err
 	}
-	if m.getRowPresence(batch, times) != catalog.RowsHaveFiles {
+	if presence := m.getRowPresence(batch, times); presence != catalog.RowsHaveFiles {
 		storedRows, err := searchChunks(payload, func(rows *block.Block) ([]uint32, error) {
-			return m.options.Store.FindStoredRows(ctx, rows, tier.RowQuery{})
+			return m.options.Store.FindStoredRows(ctx, rows, tier.RowQuery{ChecksOnlyDamage: presence == catalog.RowsCanBeDamaged})
 		})
 		if err != nil || int64(len(storedRows)) < counts.RecordCount {
 			return wrapSearchError(err)

@@ -2,8 +2,9 @@ package tier
 
 import (
 	"testing"
+	"time"
 
-	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -12,7 +13,7 @@ func TestSearchForStoredRowsIsRefusedBesideTooManyOthers(t *testing.T) {
 	if err := store.rowSearchSlots.Acquire(t.Context(), "b", maxRowSearchCount); err != nil {
 		t.Fatal(err)
 	}
-	_, err := store.FindStoredRows(t.Context(), &block.Block{Tenant: "a", RowCount: 1}, RowQuery{})
+	_, err := store.FindStoredRows(t.Context(), blocktest.Build("a", model.Logs, blocktest.Row{"time": time.Unix(1, 0), "service": "a"}), RowQuery{})
 	if err == nil || !model.AsError(err).IsRetryable() {
 		t.Errorf("a search beside %d others has error=%v, expected a retryable one", maxRowSearchCount, err)
 	}

@@ -34,6 +34,7 @@ type Store struct {
 
 	rowSearchSlots *admission.Semaphore
 	restoredTimes  restoredTimes
+	intactChecks   *cache.Cache[intactCheck, struct{}]
 	absentObjects  sync.Map // By CopyID, the time.Time at which lookUpSearchedObject has first missed an object.
 	rewrites       sync.Map // The keys are the inputs of TrackRewrite, as *[]*catalog.Part.
 	// ListManifestParts is that of the Options.
@@ -56,6 +57,7 @@ func OpenStore(options Options) (*Store, error) {
 		Node: node, Bucket: bucket.New(node, options.Objects), Disk: directory,
 		readers: cache.New[model.PartID, *part.Reader](cacheBytes / 2), coldRanges: NewRangeCache(cacheBytes / 2),
 		rowSearchSlots: newRowSearchSlots(), ListManifestParts: options.ListManifestParts,
+		intactChecks: cache.New[intactCheck, struct{}](intactCheckCacheBytes),
 	}
 	store.registerMetrics()
 	store.registerHandlers()
@@ -101,6 +103,7 @@ func (s *Store) GetDiskUsage() catalog.DiskUsage {
 func (s *Store) ClearCaches() {
 	s.readers.Clear()
 	s.coldRanges.Clear()
+	s.intactChecks.Clear()
 }
 
 // SetSpareLogBytes states the size of the files that the write-ahead log overwrites before it grows.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -82,11 +83,9 @@ type RowQuery struct {
 	IsRestored bool
 	// AcceptsPartialGroups also returns the rows of a group that is not stored whole. See rowGroup.
 	AcceptsPartialGroups bool
-}
-
-func (q RowQuery) selects(entry *catalog.Part) bool {
-	return (!q.IsRestored || canBeRestored(entry)) &&
-		(q.LastEpoch == 0 || entry.Kind == catalog.Manifest || entry.GetFirstCommitEpoch() <= q.LastEpoch)
+	// ChecksOnlyDamage returns all rows unless a part that can have them is damaged or lost. A row that an earlier
+	// release or a mask has changed beyond recognition then still counts as stored.
+	ChecksOnlyDamage bool
 }
 
 // rowSearch is the state of FindStoredRows.
@@ -109,11 +108,21 @@ func (s *Store) FindStoredRows(ctx context.Context, rows *block.Block, query Row
 	if rows.RowCount == 0 {
 		return nil, nil
 	}
+	search := newRowSearch(rows, query)
+	if query.ChecksOnlyDamage {
+		// The search tells damage from an object that is not visible yet.
+		switch err := s.verifyObjects(ctx, search); {
+		case err == nil:
+			clear(search.missingCount)
+			return search.listStoredRows(ctx)
+		case !errors.Is(err, errObjectIsAbsent) && !model.HasCode(err, model.CodeCorrupt):
+			return nil, err
+		}
+	}
 	if err := s.rowSearchSlots.Acquire(ctx, rows.Tenant, 1); err != nil {
 		return nil, err
 	}
 	defer s.rowSearchSlots.Release(rows.Tenant, 1)
-	search := newRowSearch(rows, query)
 	absenceError, err := s.searchParts(ctx, search)
 	if err != nil {
 		return nil, err
@@ -153,9 +162,6 @@ func newRowSearch(rows *block.Block, query RowQuery) *rowSearch {
 // searchParts takes a part or a manifest file that is damaged for good for one without rows, because a refusal would
 // stop the batch's stream until an operator acts. It returns absenceError for one that can still appear.
 func (s *Store) searchParts(ctx context.Context, search *rowSearch) (absenceError, _ error) {
-	isSelected := func(entry *catalog.Part) bool {
-		return search.selector.Matches(entry) && search.hasTimeIn(entry.Times) && search.selects(entry)
-	}
 	readUnlessDamaged := func(entry *catalog.Part, read func() error) error {
 		switch exists, remainingTime, err := s.lookUpSearchedObject(ctx, entry); {
 		case err != nil:
@@ -170,7 +176,7 @@ func (s *Store) searchParts(ctx context.Context, search *rowSearch) (absenceErro
 		}
 		return nil
 	}
-	parts, err := s.listSurvivingParts(ctx, isSelected,
+	parts, err := s.listSurvivingParts(ctx, search.selectsPart,
 		func(ctx context.Context, manifest *catalog.Part) (listedParts []catalog.Part, err error) {
 			err = readUnlessDamaged(manifest, func() (err error) {
 				listedParts, err = s.ListManifestParts(ctx, manifest)
@@ -304,16 +310,25 @@ func (r *rowSearch) hasTimeIn(times model.TimeRange) bool {
 	return index < len(r.times) && r.times[index] < times.End
 }
 
-func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
-	isSelected := func(rows part.ServiceRows) bool {
-		_, exists := slices.BinarySearch(r.selector.Services, rows.Service)
-		return exists
-	}
+func (r *rowSearch) selectsPart(entry *catalog.Part) bool {
+	return r.selector.Matches(entry) && r.hasTimeIn(entry.Times) && (!r.IsRestored || canBeRestored(entry)) &&
+		(r.LastEpoch == 0 || entry.CanHaveRowsThrough(r.LastEpoch))
+}
+
+// selectBlocks returns the indexes of the blocks that can have the rows.
+func (r *rowSearch) selectBlocks(reader *part.Reader) (indexes []int) {
+	isSelected := func(rows part.ServiceRows) bool { return r.selector.HasService(rows.Service) }
 	for index, info := range reader.ListBlocks() {
-		if info.Tenant != r.selector.Tenant || info.Signal != r.selector.Signals[0] || !r.hasTimeIn(info.Times) ||
-			!slices.ContainsFunc(info.Services, isSelected) {
-			continue
+		if info.Tenant == r.selector.Tenant && info.Signal == r.selector.Signals[0] && r.hasTimeIn(info.Times) &&
+			slices.ContainsFunc(info.Services, isSelected) {
+			indexes = append(indexes, index)
 		}
+	}
+	return indexes
+}
+
+func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
+	for _, index := range r.selectBlocks(reader) {
 		rows, err := reader.ReadBlock(ctx, index, []string{block.ColumnTime, block.ColumnOrigin})
 		if err != nil {
 			return err

@@ -24,5 +24,7 @@ or that was just restored. A new batch with equal lines is the same input, so st
 **Cost.** One listing for each merge of objects. After a loss, the first resends get 503 for up to three times `retry_timeout`, and each reads the
 time column of its services.
 
+**Since 0.6.0,** [one decision](../resends.md) replaces this search, and a partly stored batch stores its missing rows.
+
 **Test.** `TestRowsDecideWhetherABatchOfALostIndexIsStored`, `TestStoredRowsAreCountedInAllSurvivingParts`, `TestCompactionOmitsALostPart`,
 `TestObjectThatBecomesVisibleIsNotLost`, `TestDamagedBatchIndexIsReportedAfterOneRead`.

@@ -32,5 +32,7 @@ reported as rejected.
 
 **Cost.** An index stays up to a day longer. Only such a retry reads parts.
 
-**Test.** `TestRetryOfExpiredRowsIsStoredOrReportsThem`, `TestBatchIndexExpiresOnlyWithItsRows`, `TestExpiredBatchOfAFormerRouteIsStoredAgainOrReportsItsRows`,
-`TestOversizedBatchWhoseRowsCanHaveExpiredIsNoDuplicate`, `TestExpiredUntimedRecordIsStoredAgainOrReported`.
+**Since 0.6.0,** [one decision](../resends.md) replaces this search, and a partly stored batch stores its missing rows.
+
+**Test.** `TestRetryOfExpiredRowsStoresThem`, `TestBatchIndexExpiresOnlyWithItsRows`, `TestExpiredBatchOfAFormerRouteStoresItsMissingRows`,
+`TestOversizedBatchIsDividedOnlyIfNoRowIsStored`, `TestExpiredUntimedRecordIsStoredAgainOrReported`.

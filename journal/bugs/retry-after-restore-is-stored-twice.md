@@ -43,7 +43,9 @@ current decoder version, and a source that 0.2.0 derived differently is another 
 `restore_by_0_3_0_recognizes_no_resend` is open too. That release does not mark the parts that it imports, and merges them with its own. Searching all cold parts
 is the first version above, which dropped new batches. Its test is `TestRowsThatRelease030HasRestoredAreFound`.
 
-**Tests.** `TestColdTierOnSimulator`, `TestStoredRowStandsForOneEqualRow`, `TestReplicasRemoveOnlyTheUniqueRestoredRows`,
+**Since 0.6.0,** [one decision](../resends.md) replaces this search, and a partly stored batch stores its missing rows.
+
+**Tests.** `TestColdTierOnSimulator`, `TestStoredRowStandsForOneEqualRow`, `TestReplicasRemoveOnlyTheIdentifiedRestoredRows`,
 `TestRestoredRowsOfAnOlderDecoderVersionAreFound`, `TestRetainedRowsOfAnOlderDecoderVersionAreFound`,
 `TestRestoreSucceedsOnlyOnceTheShardLeadersHaveTheImport`, `TestLeaderWithoutTheCatalogConfirmsNoImport`,
 `TestRestartedLeaderOfARestoredClusterNeedsTheCatalogForAnOldBatch`, and `TestRestoredClusterLosesNoBatchThatResemblesARetry`.

@@ -50,7 +50,7 @@ func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 	point := state.GetRestorePoint()
 	for _, entry := range p.selectLiveParts(p.isSmall) {
 		segment := &entry.Segments[0]
-		// CountStoredRows needs the first epoch of such a part to tell resent rows from those that had not expired.
+		// FindStoredRows needs the first epoch of such a part to tell resent rows from those that had not expired.
 		hasExpiredTimes := entry.Times.Start < state.GetExpiredTimes(segment.Tenant)[segment.Signal]
 		if hasExpiredTimes || !state.IsMergeable(entry) || p.bucket.IsKnownLost(entry) {
 			continue

@@ -182,3 +182,29 @@ func TestRowsOfAnImportedFlushAreRestoredBeforeAndAfterItsMerge(t *testing.T) {
 		t.Errorf("a row of this cluster has row_count=%d error=%v, expected 0", count, err)
 	}
 }
+
+func TestUnrecognizedRowIsMissingOnlyBesideDamage(t *testing.T) {
+	for name, removesObject := range map[string]bool{"corrupt": false, "lost": true} {
+		t.Run(name, func(t *testing.T) {
+			c, pointTime := restorePoints(t, "host")
+			entry, store := c.listLiveParts()[0], c.nodes[0].store
+			requireCount := func(expected int) {
+				waittest.WaitForSuccess(t, waitTimeout, func() error {
+					rows, err := store.FindStoredRows(t.Context(), decodePoints(t, "host", pointTime, 20),
+						tier.RowQuery{ChecksOnlyDamage: true})
+					if err == nil && len(rows) != expected {
+						t.Errorf("stored_count=%d, expected %d", len(rows), expected)
+					}
+					return err
+				})
+			}
+			requireCount(1)
+			if store.ClearCaches(); removesObject {
+				c.acceptLoss(entry)
+			} else {
+				requireSuccess(t, os.WriteFile(c.getObjectPath(entry), make([]byte, entry.SizeBytes), 0o600))
+			}
+			requireCount(0)
+		})
+	}
+}

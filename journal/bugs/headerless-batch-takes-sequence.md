@@ -1,0 +1,16 @@
+# Batches without headers took a sender's sequence numbers
+
+Status: fixed
+
+**Found by** an independent model tester.
+
+**Symptom.** A sender numbered its batches under its host's name, and a stock SDK on that host sent the same signal. The sender got 409 for 9 of 10 batches.
+
+**Cause.** Both had one stream, whose sequence counts every batch.
+
+**Fix.** From cluster version 6 a stream records which kind began it, and the other kind goes to the session `@anonymous` or `@numbered`. Giving every
+headerless batch another session would have changed the listing of all stock senders.
+
+**Remaining.** The mark is not spilled, and older streams lack it until a numbered batch is stored. A headerless batch that comes first then still takes a number.
+
+**Test.** `TestHeaderlessBatchesTakeNoSequenceNumbers`.

@@ -1,0 +1,13 @@
+# A retry doubled after a removed host rule and a restore into another shard count
+
+Status: fixed
+
+**Found by** an independent model tester.
+
+**Symptom.** Exact retries without `X-Source-Id` were stored again, unmasked.
+
+**Cause.** The route under the former rules named the shared source by the current shard count only.
+
+**Fix.** The former shard counts apply to every shared route.
+
+**Test.** `TestRetryIsLookedUpWhereAFormerRuleSpreadItBeforeARestore`.

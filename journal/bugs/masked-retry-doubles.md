@@ -1,0 +1,14 @@
+# A changed mask hid the stored rows of a resend
+
+Status: fixed
+
+**Found by** an independent model tester.
+
+**Symptom.** After a raised retention or a restore, a resend doubled if a redaction rule had been added or removed, or a value erased. The copy could bring the value back.
+
+**Cause.** The search compared the rows as the current rules masked them.
+
+**Fix.** Rows are also equal if they differ only where one has a mask. Applying the former rules is impossible, since an erasure deletes its own.
+A rule that masks the service's name in only one of the attempts still hides the rows, because parts are searched by service.
+
+**Test.** `TestTextsAreEqualApartFromMasks`, `TestResendsStoreEachRecordOnce`.

@@ -1,0 +1,19 @@
+# A retry reported stored records as rejected, and an agent accepted records that it never stored
+
+Status: fixed
+
+**Found by** an independent model tester.
+
+**Symptom.** After a limit was lowered, the retry of a stored batch listed rejections, and a sender that followed them doubled the records. After a limit was raised,
+an agent answered `stored` to a request that it had wholly rejected before, and the store took that for a retry.
+
+**Cause.** No count in the index meant both "no rejections" and "unknown". A batch without a valid record had no key to look up. The agent spooled such a
+request under its digest.
+
+**Fix.** No count means none, except for batches from before cluster version 4. A batch with rejections looks up its content key even if it will not store one.
+A lookup on another shard returns the counts too. The agent spools no request without a valid record.
+
+**Remaining.** An agent cannot know the rejections of an earlier attempt. If a *partly* rejected request is repeated after a raised limit, it reports none,
+while the store keeps the first attempt. The agent logs that and keeps the batch.
+
+**Test.** `TestRetryUnderLowerLimitsReportsNoRejection`, `TestRejectedBatchWithoutAnIDIsStoredOnceTheLimitsAdmitIt`, `TestRequestWithoutAValidRecordIsNotSpooled`.
