@@ -31,3 +31,21 @@ func TestRequestWithoutAValidRecordIsNotSpooled(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryUnderOtherLimitsRepeatsTheFirstRejections(t *testing.T) {
+	body := `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{}, {"attributes": [` +
+		`{"key": "a", "value": {"boolValue": true}}, {"key": "b", "value": {"boolValue": true}}]}]}]}]}`
+	for expectedCount, limits := range [][2]int{{2, 1}, {1, 2}} {
+		h := newHarness(t)
+		h.contactStore()
+		ingester := h.receiveRequests()
+		for index, batchID := range []string{"first", "first", "second"} {
+			h.tenant.description.MaxAttributes = limits[min(index, 1)]
+			result, err := ingester.Write(t.Context(),
+				ingest.Request{Signal: model.Logs, Syntax: otlp.SyntaxJSON, BatchID: batchID, Body: []byte(body)})
+			if err != nil || (result.RejectedCount == int64(expectedCount)) != (batchID == "first") {
+				t.Errorf("limits=%v index=%d: result=%+v error=%v", limits, index, result, err)
+			}
+		}
+	}
+}

@@ -30,19 +30,22 @@ func (a *attempt) selectSessionLocked() {
 	})
 	switch {
 	case !isNumbered:
-		if (hasOtherKindInFlight || stream != nil && stream.IsNumbered) && !strings.HasSuffix(a.session, anonymousSessionSuffix) {
+		isTaken := hasOtherKindInFlight || stream != nil && stream.IsNumbered ||
+			stream == nil && a.hasSessionLocked(anonymousSessionSuffix)
+		if isTaken && !strings.HasSuffix(a.session, anonymousSessionSuffix) {
 			header.Stream.Session += anonymousSessionSuffix
 		}
 	case stream != nil && stream.IsNumbered:
-	case stream != nil && stream.IsHeaderless, stream == nil && hasOtherKindInFlight, a.hasNumberedSessionLocked():
+	case stream != nil && stream.IsHeaderless, stream == nil && hasOtherKindInFlight,
+		a.hasSessionLocked(numberedSessionSuffix):
 		header.Stream.Session += numberedSessionSuffix
 	}
 }
 
-// hasNumberedSessionLocked reports whether the sender has moved already. Either stream can have been spilled since.
-func (a *attempt) hasNumberedSessionLocked() bool {
+// hasSessionLocked reports whether batches of this kind have moved already. Either stream can have been spilled since.
+func (a *attempt) hasSessionLocked(suffix string) bool {
 	key := a.header.Stream
-	key.Session += numberedSessionSuffix
+	key.Session += suffix
 	return a.table.Streams[key] != nil ||
 		a.table.SpillIndex != 0 && a.findLocked(hashStreamKey(key), batchindex.GetInstant(batchindex.Untimed)) != 0
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -112,6 +111,7 @@ func TestHeaderlessBatchesTakeNoSequenceNumbers(t *testing.T) {
 		"h h 1 h !3 2 flush 3 h":      `""=4 "@numbered"=3`,
 		"h 1 2 spill 3 h 4":           `""=2 "@numbered"=4`,
 		"h 1 spill h 2 flush spill 3": `"@numbered"=3`,
+		"1 h spill h 2":               `""=2 "@anonymous"=2`,
 		"1 2":                         `""=2`,
 	} {
 		cluster := newTestCluster(t)
@@ -123,14 +123,7 @@ func TestHeaderlessBatchesTakeNoSequenceNumbers(t *testing.T) {
 				cluster.replaceLeader()
 				continue
 			case "spill":
-				spill := Spill{BeforeTime: math.MaxInt64 / 2, BeforeTick: math.MaxInt32, IncludesDeclared: true}
-				leader := cluster.leader.replica
-				leader.mutex.Lock()
-				_, err := leader.proposeCommandLocked(&Command{Spills: []Spill{spill}})
-				if leader.mutex.Unlock(); err != nil {
-					t.Fatal(err)
-				}
-				cluster.commitNext()
+				cluster.spillStreams(t)
 				continue
 			}
 			sequence, _ := strconv.ParseUint(strings.TrimPrefix(step, "!"), 10, 64)

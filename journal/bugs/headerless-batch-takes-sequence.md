@@ -11,6 +11,7 @@ Status: fixed
 **Fix.** From cluster version 6 a stream records which kind began it, and the other kind goes to the session `@anonymous` or `@numbered`. Giving every
 headerless batch another session would have changed the listing of all stock senders.
 
-**Remaining.** The mark is not spilled, and older streams lack it until a numbered batch is stored. A headerless batch that comes first then still takes a number.
+**Remaining.** The mark is not spilled, and older streams lack it until a numbered batch is stored. A host's first headerless batches then still
+take numbers (`headerless_batch_takes_number_of_idle_stream`).
 
 **Test.** `TestHeaderlessBatchesTakeNoSequenceNumbers`.

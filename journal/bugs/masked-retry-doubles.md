@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** The search compared the rows as the current rules masked them.
 
 **Fix.** Rows are also equal if they differ only where one has a mask. Applying the former rules is impossible, since an erasure deletes its own.
-A rule that masks the service's name in only one of the attempts still hides the rows, because parts are searched by service.
+A rule that masks the service's name in only one of the attempts still hides the rows, because parts are searched by service (`masked_service_hides_resent_rows`).
 
 **Test.** `TestTextsAreEqualApartFromMasks`, `TestResendsStoreEachRecordOnce`.

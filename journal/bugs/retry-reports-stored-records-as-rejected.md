@@ -13,7 +13,8 @@ request under its digest.
 **Fix.** No count means none, except for batches from before cluster version 4. A batch with rejections looks up its content key even if it will not store one.
 A lookup on another shard returns the counts too. The agent spools no request without a valid record.
 
-**Remaining.** An agent cannot know the rejections of an earlier attempt. If a *partly* rejected request is repeated after a raised limit, it reports none,
-while the store keeps the first attempt. The agent logs that and keeps the batch.
+An agent also repeats the rejections of its last 16,000 requests. After its restart it reports those of the current limits, and logs and keeps the batch
+if the store's differ.
 
-**Test.** `TestRetryUnderLowerLimitsReportsNoRejection`, `TestRejectedBatchWithoutAnIDIsStoredOnceTheLimitsAdmitIt`, `TestRequestWithoutAValidRecordIsNotSpooled`.
+**Test.** `TestRetryUnderLowerLimitsReportsNoRejection`, `TestRejectedBatchWithoutAnIDIsStoredOnceTheLimitsAdmitIt`, `TestRequestWithoutAValidRecordIsNotSpooled`,
+`TestRetryUnderOtherLimitsRepeatsTheFirstRejections`.

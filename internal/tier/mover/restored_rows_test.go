@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -207,4 +208,18 @@ func TestUnrecognizedRowIsMissingOnlyBesideDamage(t *testing.T) {
 			requireCount(0)
 		})
 	}
+}
+
+func TestRowsAreFoundAfterARuleHasMaskedTheirService(t *testing.T) {
+	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	buildRows := func(service string) *block.Block {
+		return blocktest.Build("a", model.Logs, blocktest.Row{"time": testStartTime, "service": service, "body": "paid"})
+	}
+	c.flush(0, buildRows("checkout"))
+	count, violation := countStoredRows(t, c.nodes[0].store, buildRows("[REDACTED:aaaaaaaaaaaaaaaa]"), 0)
+	requireSuccess(t, violation)
+	if count != 1 {
+		violation = fmt.Errorf("row_count=%d, expected 1", count)
+	}
+	knownbugtest.ExpectFailure(t, "masked_service_hides_resent_rows", violation)
 }

@@ -1,0 +1,27 @@
+package shard
+
+import (
+	"math"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+)
+
+// spillStreams moves all streams from the table to the batch index.
+func (c *fakeCluster) spillStreams(t *testing.T) {
+	spill := Spill{BeforeTime: math.MaxInt64 / 2, BeforeTick: math.MaxInt32, IncludesDeclared: true}
+	request := commandRequest{Command: Command{Spills: []Spill{spill}}}
+	if _, err := c.leader.replica.manager.handleCommand(t.Context(), request); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFirstHeaderlessBatchTakesNoNumberOfASpilledStream(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.raiseVersion()
+	cluster.mustSend(t, newTestBatch(Metadata{Sequence: 1}, "first", 0))
+	cluster.spillStreams(t)
+	cluster.mustSend(t, newTestBatch(Metadata{IsAnonymous: true}, "other", 0))
+	_, err := cluster.send(t, newTestBatch(Metadata{Sequence: 2}, "second", 0))
+	knownbugtest.ExpectFailure(t, "headerless_batch_takes_number_of_idle_stream", err)
+}
