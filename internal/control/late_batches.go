@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -16,6 +17,7 @@ import (
 
 const (
 	methodReportLateBatches = "catalog.report_late_batches"
+	lateBatchesRetryDelay   = 500 * time.Millisecond
 	// maxAcknowledgedTenants is the number of tenants above which further ones share an entry.
 	maxAcknowledgedTenants = 1000
 )
@@ -50,7 +52,7 @@ func (c *reporter) DescribeLateBatches() catalog.LateBatchesCommand {
 	return command
 }
 
-// SendLateBatches asks all members to call CommitLateBatches, and reports whether one has succeeded.
+// SendLateBatches asks all members to call CommitLateBatches until one has succeeded, which it reports, or ctx ends.
 func (c *catalogAccess) SendLateBatches(ctx context.Context, command catalog.LateBatchesCommand) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -58,10 +60,12 @@ func (c *catalogAccess) SendLateBatches(ctx context.Context, command catalog.Lat
 	var calls sync.WaitGroup
 	for _, peer := range c.ListPeers() {
 		calls.Go(func() {
-			if _, err := rpc.Invoke[catalog.LateBatchesCommand, struct{}](
-				ctx, c.options.Transport, peer, rpc.Control, methodReportLateBatches, command); err == nil {
-				isCommitted.Store(true)
-				cancel()
+			for delay := time.Duration(0); admission.Sleep(ctx, delay) == nil; delay = lateBatchesRetryDelay {
+				if _, err := rpc.Invoke[catalog.LateBatchesCommand, struct{}](
+					ctx, c.options.Transport, peer, rpc.Control, methodReportLateBatches, command); err == nil {
+					isCommitted.Store(true)
+					cancel()
+				}
 			}
 		})
 	}

@@ -24,7 +24,7 @@ const (
 	stampInterval = 2 * time.Second
 	// stampFetchTimeout bounds the delay that an outage of the bucket adds to the start after a reboot.
 	stampFetchTimeout       = 2 * time.Second
-	lateBatchesTimeout      = 5 * time.Second
+	lateBatchesTimeout      = 30 * time.Second
 	lateBatchesPollInterval = 30 * time.Second
 )
 
@@ -71,17 +71,20 @@ func (n *node) reportLateBatches(cause error) {
 		return
 	}
 	command := n.control.DescribeLateBatches()
-	ctx, cancel := context.WithTimeout(context.Background(), lateBatchesTimeout)
-	defer cancel()
-	if len(command.LastTimes) == 0 {
+	if len(command.LastTimes) == 0 || n.control.State().GetClusterVersion() < model.Version060 {
 		return
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), lateBatchesTimeout)
+	defer cancel()
 	upload := make(chan error, 1)
-	go func() { upload <- n.uploadLateBatches(ctx, command) }()
+	go func() {
+		err := n.uploadLateBatches(ctx, command)
+		if upload <- err; err == nil {
+			cancel()
+		}
+	}()
 	isCommitted := n.control.SendLateBatches(ctx, command)
-	if isCommitted {
-		cancel()
-	}
+	cancel()
 	if err := <-upload; err != nil && !isCommitted {
 		n.options.Logger.Error("the cluster does not know until when this node has acknowledged batches",
 			"last_times_by_tenant", command.LastTimes, "error", err)
