@@ -128,16 +128,27 @@ func (c *catalogAccess) BuildPlan(ctx context.Context, epoch *catalog.Epoch, sel
 }
 
 // chooseTarget returns the node to ask for the leader: the local replica's leader, the last hint, or any known node.
+//
+// Fenced nodes can still run a catalog of the same cluster, which this node must never follow. After a start, only the
+// local replica knows them, once it has replayed its log.
 func (c *catalogAccess) chooseTarget(failedPeer model.Peer) model.Peer {
 	if local := c.replica.Load(); local != nil {
-		if peer := local.group.Status().Leader; peer.ID != 0 && peer != failedPeer {
-			return peer
+		status := local.group.Status()
+		if status.Leader.ID != 0 && status.Leader != failedPeer {
+			return status.Leader
+		}
+		if c.state.GetIndex() == 0 && status.AppliedIndex < status.CommitIndex {
+			return c.Self()
 		}
 	}
-	if hint := *c.leaderHint.Load(); hint.Address != "" && hint != failedPeer {
+	fencedNodes := c.getNewestState().ListFencedNodes()
+	canBeFenced := func(peer model.Peer) bool { // The announcements of a seed supply its ID.
+		return slices.Contains(fencedNodes, peer.ID) || peer.ID == 0 && len(fencedNodes) > 0
+	}
+	if hint := *c.leaderHint.Load(); hint.Address != "" && hint != failedPeer && !canBeFenced(hint) {
 		return hint
 	}
-	candidates := []model.Peer{c.Self()}
+	var candidates []model.Peer
 	for _, node := range c.state.ListNodes() {
 		if node.Roles&catalog.RoleCatalog != 0 {
 			candidates = append(candidates, node.Peer)
@@ -152,6 +163,7 @@ func (c *catalogAccess) chooseTarget(failedPeer model.Peer) model.Peer {
 			candidates = append(candidates, model.Peer{Address: address})
 		}
 	}
+	candidates = append(slices.DeleteFunc(candidates, canBeFenced), c.Self())
 	return candidates[rand.IntN(len(candidates))]
 }
 

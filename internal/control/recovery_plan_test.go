@@ -108,3 +108,27 @@ func TestLostNodeBesideAnOldDiskNeedsARecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestFencedNodesAreNeverAskedForTheLeader(t *testing.T) {
+	for _, isFenced := range []bool{true, false} {
+		other := model.Peer{ID: 2, Address: "other"}
+		access := newCatalogAccess(Options{
+			Node: catalog.Node{Peer: model.Peer{ID: 1}}, SeedAddresses: []string{other.Address},
+		})
+		access.state = newRecoveryState(t)
+		if isFenced {
+			access.state.Apply(access.state.GetIndex()+1, catalog.EncodeCommand(catalog.Command{
+				Recover: &catalog.RecoverCommand{Nodes: []model.NodeID{2, 3}, IsCatalogRecovered: true},
+			}))
+		}
+		access.addresses.addAnnouncements(announcement{Peer: other})
+		access.leaderHint.Store(&other)
+		isAsked := false
+		for range 100 {
+			isAsked = isAsked || access.chooseTarget(model.Peer{}).Address == other.Address
+		}
+		if isAsked == isFenced {
+			t.Errorf("is_fenced=%t: is_asked=%t", isFenced, isAsked)
+		}
+	}
+}
