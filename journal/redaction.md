@@ -15,7 +15,7 @@ spools it, so masking decoded rows would be too late. Rollups, the lookup index,
 | Retries | The digest and the route are those of the payload as sent. An agent passes that digest on. | A digest of the masked payload makes a retry new, or 409, after a change of rules. |
 | A masked host | Its unnumbered batches go to a shared source. Removed rules are remembered, so a retry is looked up on both routes. | A renamed numbered stream has a gap for ever. Looking up both routes of all batches for an hour after each change costs every sender. |
 | A leader without the catalog | A forwarded batch names the receiver's revision, and the leader answers 503 until it has that. | Rules in a local file are stale after downtime. |
-| An agent without the cluster | It keeps the last rules, and answers 503 to card numbers if it knows that they are outdated. If it has never seen a rule, it spools. | At first it refused card numbers then too. That broke `agent_spool_disk_faults`, whose tenant has no rules: random hexadecimal lines contain such numbers, and an SDK drops what is refused for long. Refusing everything (`--require-redaction-rules`) breaks first starts of tenants without rules. Masking cards unasked destroys order numbers. An encrypted spool needs its key on the same disk. |
+| An agent without the cluster | It keeps the last rules, and answers 503 to card numbers if it has none or knows that they are outdated. Digits inside 1,000 or more hexadecimal ones do not count. | Refusing those too broke `agent_spool_disk_faults`, whose tenant has no rules: 15% of random lines of 16,000 hexadecimal digits contain a card number, and an SDK drops what is refused for long. Release 0.5.0 therefore spooled cards. Refusing everything (`--require-redaction-rules`) breaks first starts of tenants without rules. Masking cards unasked destroys order numbers. An encrypted spool needs its key on the same disk, or loses acknowledged batches in a crash. |
 
 A pattern masks only groups named `value`, because `(\d{4}-){3}\d{4}` would otherwise leak. The rest of a malformed record is dropped, because it would stay in the log.
 

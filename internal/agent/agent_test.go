@@ -44,6 +44,7 @@ type mockStore struct {
 	isRelease030     bool
 	maxDecodedBytes  int
 	rejectedCount    uint64 // Of every nonempty batch.
+	rejectedMessage  string
 	beforeResponse   func()
 }
 
@@ -71,7 +72,8 @@ func (m *mockStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	}
 	switch {
 	case body != "" && m.rejectedCount > 0:
-		_, _ = writer.Write(wire.AppendDelimitedField(nil, 1, wire.AppendVarintField(nil, 1, m.rejectedCount)))
+		_, _ = writer.Write(wire.AppendDelimitedField(nil, 1,
+			wire.AppendDelimitedField(wire.AppendVarintField(nil, 1, m.rejectedCount), 2, []byte(m.rejectedMessage))))
 	case body == "" && batchID != "" && slices.Contains(m.batchIDs, batchID) &&
 		m.bodies[slices.Index(m.batchIDs, batchID)] != "":
 		writer.WriteHeader(http.StatusConflict)
@@ -145,7 +147,7 @@ func (h *harness) reopen() {
 	var err error
 	tracker := newWatermarkTracker(time.Second, newProcessList())
 	h.spool, err = openSpool(h.directory, h.source, testLimitBytes, tracker, slog.New(slog.DiscardHandler))
-	h.tenant = loadStoreTenant(filepath.Dir(h.directory), h.options)
+	h.tenant, _ = loadStoreTenant(filepath.Dir(h.directory), h.options)
 	h.requireNoError(err)
 }
 

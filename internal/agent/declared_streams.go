@@ -2,7 +2,7 @@ package agent
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"strconv"
 	"strings"
 	"sync"
@@ -31,25 +31,15 @@ type declaredStream struct {
 	// have reached an earlier run, whose record is lost.
 	firstSequence  uint64
 	resendDeadline time.Time
-	// gapDeadlines has, for each of sequences.Early, the time at which an uncertain gap before it closes.
-	gapDeadlines map[uint64]time.Time
-	// withheldWatermarks has, by sequence, those of the batches that overtook a missing one.
-	withheldWatermarks map[uint64]int64
 }
 
 func (s *declaredStream) applyResendDeadline() {
 	if s.firstSequence != 0 && time.Now().After(s.resendDeadline) {
 		s.sequences.addPrefix(s.firstSequence - 1)
 	}
-	maps.DeleteFunc(s.gapDeadlines, func(sequence uint64, _ time.Time) bool { return sequence <= s.sequences.Last })
-	for s.sequences.hasUncertainGap() && time.Now().After(s.gapDeadlines[s.sequences.Early[0]]) {
-		s.sequences.addPrefix(s.sequences.Early[0])
+	for s.sequences.hasUncertainGap() && time.Now().After(s.sequences.early[0].gapDeadline) {
+		s.sequences.addPrefix(s.sequences.early[0].first)
 	}
-}
-
-// discardWatermarks forgets the withheld watermarks that do not exceed limit.
-func (s *declaredStream) discardWatermarks(limit int64) {
-	maps.DeleteFunc(s.withheldWatermarks, func(_ uint64, watermark int64) bool { return watermark <= limit })
 }
 
 // declaredStreams gives the requests that have an application's watermark a stream of their own, because the agent's
@@ -97,14 +87,14 @@ func (d *declaredStreams) selectStream(request *ingest.Request, agentSource stri
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	stream := d.getStreamLocked(request)
-	nextSequence := stream.sequences.Last + 1
+	nextSequence := stream.sequences.last + 1
 	isEarly := request.Sequence > nextSequence
 	if isEarly && request.Closed {
 		return batchHeader{}, model.Errorf(model.CodeUnavailable,
 			"the closing batch has sequence=%d, but sequence=%d has not arrived", request.Sequence, nextSequence)
 	}
 	if header.isClosed = request.Closed; header.isClosed { // A later heartbeat would reopen the stream.
-		clear(stream.withheldWatermarks)
+		stream.sequences.discardWatermarks(math.MaxInt64)
 	}
 	if !isEarly { // The watermark of an early batch passes the missing one.
 		header.watermark = request.Watermark
@@ -123,18 +113,19 @@ func (d *declaredStreams) observeRequest(request *ingest.Request, header batchHe
 	stream := d.getStreamLocked(request)
 	if isDeclared {
 		stream.isOpen = !request.Closed
-		stream.discardWatermarks(header.watermark)
+		stream.sequences.discardWatermarks(header.watermark)
 	}
-	if request.Sequence > stream.sequences.Last {
+	if sequences := &stream.sequences; request.Sequence > sequences.last {
+		var withheldWatermark int64
 		if request.Watermark > header.watermark {
-			stream.withheldWatermarks[request.Sequence] = request.Watermark
+			withheldWatermark = request.Watermark
 		}
 		if request.Watermark > d.startTime {
-			stream.sequences.FirstNew = min(cmp.Or(stream.sequences.FirstNew, request.Sequence), request.Sequence)
+			sequences.firstNew = min(cmp.Or(sequences.firstNew, request.Sequence), request.Sequence)
+			sequences.firstNewOfRun = min(cmp.Or(sequences.firstNewOfRun, request.Sequence), request.Sequence)
 		}
-		stream.sequences.addSequence(request.Sequence)
-		stream.gapDeadlines[request.Sequence] = time.Now().Add(uncertainGapTimeout)
-		d.files.saveSequences(getStreamKey(request), stream.sequences)
+		sequences.addSequence(request.Sequence, withheldWatermark)
+		d.files.saveSequences(getStreamKey(request), sequences)
 	}
 }
 
@@ -142,13 +133,7 @@ func (d *declaredStreams) getStreamLocked(request *ingest.Request) *declaredStre
 	key := getStreamKey(request)
 	stream := d.streams[key]
 	if stream == nil {
-		stream = &declaredStream{
-			sequences: d.files.loadSequences(key), withheldWatermarks: map[uint64]int64{},
-			gapDeadlines: map[uint64]time.Time{},
-		}
-		for _, sequence := range stream.sequences.Early {
-			stream.gapDeadlines[sequence] = time.Now().Add(uncertainGapTimeout)
-		}
+		stream = &declaredStream{sequences: d.files.loadSequences(key)}
 		if d.streams == nil || len(d.streams) >= maxDeclaredStreamCount {
 			d.streams = map[model.StreamKey]*declaredStream{}
 			d.files.deleteOldFiles()
@@ -169,14 +154,8 @@ func (d *declaredStreams) releaseWatermarks(appendHeartbeat func(key model.Strea
 	defer d.mutex.Unlock()
 	for key, stream := range d.streams {
 		stream.applyResendDeadline()
-		var highest int64
-		for sequence, watermark := range stream.withheldWatermarks {
-			if sequence <= stream.sequences.Last {
-				highest = max(highest, watermark)
-			}
-		}
-		if highest > 0 && appendHeartbeat(key, highest) == nil {
-			stream.discardWatermarks(highest)
+		if watermark := stream.sequences.watermark; watermark > 0 && appendHeartbeat(key, watermark) == nil {
+			stream.sequences.discardWatermarks(watermark)
 		}
 	}
 }

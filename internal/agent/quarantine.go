@@ -55,6 +55,13 @@ func (s *spool) quarantineOldest() (string, error) {
 	return path, err
 }
 
+// hasQuarantineSpace reports whether the quarantine stays within an eighth of the spool with the oldest pending file.
+func (s *spool) hasQuarantineSpace() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.quarantine.sizeBytes+s.pending[0].sizeBytes <= s.limitBytes/8
+}
+
 func (s *spool) getMissingCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -90,3 +90,22 @@ func TestRejectionsThatTheApplicationReceivedAreNotQuarantined(t *testing.T) {
 	h.deliver()
 	h.requireQuarantinedBodies("rejected")
 }
+
+func TestSeriesLimitDoesNotFillTheSpool(t *testing.T) {
+	const batchCount = 4
+	for message, expectedCount := range map[string]int{
+		`metric="a" has a new series, and tenant="b" has active_series=5 with max_series=5`: 1, // An eighth of the spool.
+		"the record is older than the retention":                                            batchCount,
+	} {
+		h := newHarness(t)
+		h.store.rejectedCount, h.store.rejectedMessage = 1, message
+		for index := range batchCount {
+			h.receiveRequests(newLogRequest(1e18+1+int64(index), ""))
+		}
+		rejectedCount := testutil.ToFloat64(h.deliver().rejectedRecords)
+		if keptCount := len(h.spool.quarantine.files); keptCount != expectedCount || rejectedCount != batchCount {
+			t.Errorf("message=%q: kept_count=%d rejected_count=%v, expected %d and %d",
+				message, keptCount, rejectedCount, expectedCount, batchCount)
+		}
+	}
+}

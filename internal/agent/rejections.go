@@ -2,11 +2,16 @@ package agent
 
 import (
 	"cmp"
+	"regexp"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
+
+// seriesLimitExpression matches the end of the store's message if max_series has rejected any record of a batch.
+var seriesLimitExpression = regexp.MustCompile(`has active_series=\d+ with max_series=\d+$`)
 
 // recordBounds is what decides on the rejection of a well-formed record, and can change until its delivery.
 type recordBounds struct {
@@ -52,6 +57,20 @@ func countSharedRejections(header batchHeader, body []byte, options otlp.Options
 		MaxAttributeCount: max(earlier.MaxAttributes, current.MaxAttributes),
 		MaxNestingDepth:   max(earlier.MaxNestingDepth, current.MaxNestingDepth),
 	}
+	return countInvalidRecords(body, options)
+}
+
+// exceedsOnlySeriesLimit reports whether max_series explains all rejections in acknowledgement but sharedCount.
+func exceedsOnlySeriesLimit(
+	acknowledgement client.Acknowledgement, sharedCount int64, batch client.Batch, options otlp.Options,
+) bool {
+	options.Source = batch.Source
+	return seriesLimitExpression.MatchString(acknowledgement.RejectedMessage) &&
+		countInvalidRecords(batch.Body, options) <= sharedCount
+}
+
+// countInvalidRecords returns zero if body cannot be decoded.
+func countInvalidRecords(body []byte, options otlp.Options) int64 {
 	payload, err := otlp.Decompress(nil, otlp.EncodingZstd, body, otlp.MaxPayloadBytes)
 	if err != nil {
 		return 0

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -20,8 +22,10 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
@@ -49,6 +53,8 @@ type savedTenant struct {
 	AcceptedKeys []string `json:"accepted_keys_sha256,omitempty"`
 	// Redaction is nil until the store has told the rules.
 	Redaction *client.Redaction `json:"redaction,omitempty"`
+	// IsRedactionLost means that the tenant can have rules that the agent could not read.
+	IsRedactionLost bool `json:"is_redaction_lost,omitempty"`
 }
 
 // storeTenant follows the tenant to which the agent delivers, so that it takes no record of another one.
@@ -61,26 +67,46 @@ type storeTenant struct {
 	description  tenantDescription
 	isKnown      bool
 	acceptedKeys map[string]bool // The digests of the applications' keys that have passed checkKey.
-	redaction    *client.Redaction
+	rulesOwner   string          // The tenant of rules, if that is known.
+	savedRules   *client.Redaction
+	isUnsaved    bool // The last write has failed.
 }
 
-func loadStoreTenant(directory string, options client.Options) *storeTenant {
+// loadStoreTenant returns a usable tenant also with an error, which says why its rules are lost.
+func loadStoreTenant(directory string, options client.Options) (*storeTenant, error) {
 	credentials := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", options.APIKey, options.Tenant)))
 	t := &storeTenant{
 		path: filepath.Join(directory, tenantFileName), options: options, acceptedKeys: map[string]bool{},
 		description: tenantDescription{Credentials: credentials, Name: options.Tenant}, isKnown: options.Tenant != "",
 	}
+	t.rules = newRedactionRules(t)
 	var saved savedTenant
-	if data, err := os.ReadFile(t.path); err == nil && json.Unmarshal(data, &saved) == nil &&
-		saved.Credentials == credentials {
-		t.description, t.isKnown, t.redaction = saved.tenantDescription, true, saved.Redaction
+	data, err := os.ReadFile(t.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return t, nil
+	} else if err == nil {
+		err = wire.UnmarshalCheckedJSON(data, &saved)
+	}
+	if err != nil {
+		return t, errors.Join(err, t.rules.setRules(rulesLost, nil))
+	}
+	if saved.Credentials == credentials {
+		t.description, t.isKnown = saved.tenantDescription, true
 		for _, keyDigest := range saved.AcceptedKeys {
 			t.acceptedKeys[keyDigest] = true
 		}
 	}
-	t.rules = newRedactionRules(t)
-	t.rules.hadRules = saved.Redaction != nil && len(saved.Redaction.Rules) > 0
-	return t
+	t.rulesOwner, t.savedRules = saved.Name, saved.Redaction
+	switch {
+	case saved.IsRedactionLost:
+		err = t.rules.setRules(rulesLost, nil)
+	case saved.Redaction == nil:
+	case !t.isKnown:
+		err = t.rules.setRules(rulesOfOtherKey, saved.Redaction)
+	case saved.Name == "" || saved.Name == t.description.Name:
+		err = t.rules.setRules(rulesKnown, saved.Redaction)
+	}
+	return t, err
 }
 
 // observeAcknowledgement records the tenant and its limits. An error means that only the next start lacks them.
@@ -102,28 +128,43 @@ func (t *storeTenant) observeAcknowledgement(acknowledgement client.Acknowledgem
 	if description.Name != t.description.Name {
 		clear(t.acceptedKeys)
 	}
-	t.description = description
+	t.rules.observeTenant(t.rulesOwner == "" || t.rulesOwner == description.Name)
+	t.description, t.rulesOwner = description, description.Name
 	return t.saveLocked()
 }
 
+// saveLocked empties a file whose rules it cannot replace, which works on a full disk. The next start then finds the
+// rules lost, and does not take outdated ones for the last known.
 func (t *storeTenant) saveLocked() error {
-	data, err := json.Marshal(savedTenant{t.description, slices.Sorted(maps.Keys(t.acceptedKeys)), t.redaction})
-	if err != nil {
-		return err
+	saved := savedTenant{tenantDescription: t.description, AcceptedKeys: slices.Sorted(maps.Keys(t.acceptedKeys))}
+	saved.Redaction, saved.IsRedactionLost = t.rules.getRedaction()
+	data, err := wire.MarshalCheckedJSON(saved)
+	if err == nil {
+		err = renameio.WriteFile(t.path, data, 0o600, renameio.WithTempDir(filepath.Dir(t.path)))
 	}
-	return renameio.WriteFile(t.path, data, 0o600, renameio.WithTempDir(filepath.Dir(t.path)))
+	if err == nil {
+		t.savedRules, err = saved.Redaction, fileutil.SyncDirectory(filepath.Dir(t.path))
+	} else if saved.IsRedactionLost ||
+		saved.Redaction != nil && len(saved.Redaction.Rules) > 0 && !reflect.DeepEqual(saved.Redaction, t.savedRules) {
+		err = errors.Join(err, os.WriteFile(t.path, nil, 0o600))
+	}
+	t.isUnsaved = err != nil
+	return err
 }
 
-func (t *storeTenant) getRedaction() *client.Redaction {
+func (t *storeTenant) save() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.redaction
+	return t.saveLocked()
 }
 
-func (t *storeTenant) saveRedaction(redaction client.Redaction) error {
+// repeatSave saves the tenant if the last write has failed.
+func (t *storeTenant) repeatSave() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.redaction = &redaction
+	if !t.isUnsaved {
+		return nil
+	}
 	return t.saveLocked()
 }
 

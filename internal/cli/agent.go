@@ -74,7 +74,7 @@ func newAgentCommand() *cobra.Command {
 	flags.BoolVar(&options.CloseOnExit, "close-on-exit", false,
 		"at shutdown, tell the store that this source has ended")
 	flags.BoolVar(&options.RequireRedactionRules, "require-redaction-rules", false,
-		"refuse all requests while the tenant's current redaction rules are unknown")
+		"refuse all requests, not only card numbers, while the tenant's redaction rules are unknown")
 	requireFlags(command, "data-dir")
 	return command
 }

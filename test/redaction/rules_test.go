@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -128,11 +130,16 @@ func TestAgentMasksBeforeItsSpool(t *testing.T) {
 
 	url, stop := c.startAgent(directory, unreachableURLs)
 	c.postBatch(url, formatLog("host", "no card", time.Now().UnixNano()))
-	c.postBatch(url, firstRequest) // The tenant has no rules yet.
+	if response, err := postOnce(url, firstRequest); response.statusCode != http.StatusServiceUnavailable {
+		t.Errorf("a new agent answers a card number with response=%+v and error=%v, expected 503", response, err)
+	}
+	if paths := listFilesWith(directory, card); len(paths) > 0 {
+		t.Errorf("a new agent has written the card number to paths=%q", paths)
+	}
 	stop()
 
 	url, stop = c.startAgent(directory, c.ListURLs())
-	c.postBatch(url, firstRequest)
+	c.postBatch(url, firstRequest) // The tenant has no rules yet.
 	c.waitForRows(client.Logs, 2)
 	c.runCommand("admin", "redaction", "add", "default", "--cards", "--attribute", "user.email")
 	waittest.WaitForSuccess(t, time.Minute, func() error {
@@ -162,23 +169,47 @@ func TestAgentMasksBeforeItsSpool(t *testing.T) {
 func TestNewAgentWithoutTheClusterSpoolsNoCard(t *testing.T) {
 	t.Parallel()
 	c, directory := startCluster(t, devcluster.Options{NodeCount: 3}), t.TempDir()
-	c.runCommand("admin", "redaction", "add", "default", "--cards")
+	c.runCommand("admin", "redaction", "add", "default", "--cards", "--attribute", "user.email")
 	url, stop := c.startAgent(directory, []string{"http://" + porttest.ReserveAddress(t)})
-	c.postBatch(url, formatLog("host", "paid with "+card, time.Now().UnixNano()))
-	stop()
-	var err error
-	if paths := listFilesWith(directory, card); len(paths) > 0 {
-		err = fmt.Errorf("the card number is in paths=%q", paths)
+	request := formatLog("host", "paid with "+card, time.Now().UnixNano())
+	c.postBatch(url, formatLog("host", "no card", time.Now().UnixNano()))
+	if response, err := postOnce(url, request); err != nil || len(listFilesWith(directory, card)) > 0 {
+		t.Errorf("response=%+v error=%v, and the card number is in paths=%q", response, err, listFilesWith(directory, card))
 	}
-	knownbugtest.ExpectFailure(t, "new_agent_spools_unmasked_values", err)
+	var err error
+	if paths := listFilesWith(directory, email); len(paths) > 0 {
+		err = fmt.Errorf("the address is in paths=%q", paths)
+	}
+	knownbugtest.ExpectFailure(t, "agent_spools_values_of_unknown_rules", err)
+	stop()
 
-	_, stop = c.startAgent(directory, c.ListURLs())
+	url, stop = c.startAgent(directory, c.ListURLs())
 	defer stop()
-	c.waitForRows(client.Logs, 1)
+	c.postBatch(url, request)
+	if logs := c.waitForRows(client.Logs, 2); !strings.Contains(logs, "paid with "+redact.Mask) {
+		t.Errorf("expected the masked retry: %s", logs)
+	}
 	waittest.WaitForSuccess(t, time.Minute, func() error {
-		if paths := listFilesWith(directory, card); len(paths) > 0 {
-			return fmt.Errorf("after the delivery, the card number is in paths=%q", paths)
+		if paths := listFilesWith(directory, card, email); len(paths) > 0 {
+			return fmt.Errorf("after the delivery, masked values are in paths=%q", paths)
 		}
 		return nil
 	})
+}
+
+func TestSimultaneousCommandsKeepEveryRule(t *testing.T) {
+	t.Parallel()
+	const ruleCount = 8
+	c := startCluster(t, devcluster.Options{NodeCount: 3})
+	c.runCommand("admin", "redaction", "add", "default", "--cards")
+	var commands sync.WaitGroup
+	for index := range ruleCount {
+		commands.Go(func() { c.runCommand("admin", "redaction", "add", "default", "--attribute", fmt.Sprint("key", index)) })
+	}
+	commands.Go(func() { c.runCommand("admin", "redaction", "remove", "default", "--cards") })
+	commands.Wait()
+	redaction, err := c.connection.GetRedaction(t.Context(), "default")
+	if err != nil || len(redaction.Rules) != ruleCount || slices.Contains(redaction.Rules, client.RedactionRule{Luhn: true}) {
+		t.Errorf("rules=%+v error=%v, expected %d attributes", redaction.Rules, err, ruleCount)
+	}
 }
