@@ -83,7 +83,8 @@ func (s *Service) watchAnomalies(ctx context.Context, tenant string) {
 				isLate[service] = true
 			}
 		}
-		delivery.Send(ctx, alerts.applyCheck(anomalies, isLate, s.getTime()))
+		now := s.getTime()
+		delivery.Send(ctx, alerts.applyCheck(anomalies, isLate, now), now)
 	}
 }
 

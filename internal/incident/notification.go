@@ -141,14 +141,20 @@ func describeLikelyCause(source client.IncidentFindings) string {
 	return fmt.Sprintf("%s (%.0f%% probable)", source.Summary, 100*source.Probability)
 }
 
-// AnnotateAlerts implements ruler.Annotator. An alert whose severity is none or info belongs to no incident.
+// needsIncident is false for an alert whose severity is none or info.
+func needsIncident(alert ruler.Notification) bool {
+	severity := strings.ToLower(alert.Labels["severity"])
+	return severity != "none" && severity != "info"
+}
+
+// AnnotateAlerts implements ruler.Annotator.
 func (s *Service) AnnotateAlerts(
 	ctx context.Context, tenant string, alerts []ruler.Notification,
 ) (annotations []map[string]string, isPending bool, _ error) {
 	var indexes []int
 	var selected []ruler.Notification
 	for index, alert := range alerts {
-		if severity := strings.ToLower(alert.Labels["severity"]); severity != "none" && severity != "info" {
+		if needsIncident(alert) {
 			indexes, selected = append(indexes, index), append(selected, alert)
 		}
 	}
@@ -191,7 +197,10 @@ func (s *Service) ReceiveWebhook(ctx context.Context, tenant string, webhook Web
 	if webhook.ServiceLabel != "" {
 		names = []string{webhook.ServiceLabel}
 	}
-	observations, err := s.convertAlerts(ctx, tenant, webhook.Alerts, names)
+	alerts := slices.DeleteFunc(webhook.Alerts, func(alert ruler.Notification) bool {
+		return !needsIncident(alert) || cmp.Or(alert.Labels[ruler.TenantLabel], tenant) != tenant
+	})
+	observations, err := s.convertAlerts(ctx, tenant, alerts, names)
 	if err != nil {
 		return receipt, err
 	}

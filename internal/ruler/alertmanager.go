@@ -1,21 +1,26 @@
 package ruler
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
+	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	commonconfig "github.com/prometheus/common/config"
-	commonmodel "github.com/prometheus/common/model"
-	promconfig "github.com/prometheus/prometheus/config"
-	"github.com/prometheus/prometheus/discovery/targetgroup"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/notifier"
 
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/config"
@@ -24,53 +29,117 @@ import (
 const (
 	// TenantLabel names the tenant of an alert, unless that is the default one. No rule can set it.
 	TenantLabel = "epochstore_tenant"
-	// alertQueueCapacity is per Alertmanager. The oldest alerts are dropped, and sent again after ResendInterval.
-	alertQueueCapacity = 100_000
+	// A request to Alertmanager has the limits of Prometheus.
+	maxPostedAlertCount, postTimeout = 256, 10 * time.Second
+	alertsPath                       = "/api/v2/alerts"
 )
 
-// alertSender sends alerts to the configured Alertmanagers.
+// postedAlert is an element of a request to alertsPath.
+type postedAlert struct {
+	Labels       map[string]string `json:"labels"`
+	Annotations  map[string]string `json:"annotations,omitempty"`
+	StartsAt     time.Time         `json:"startsAt"`
+	EndsAt       time.Time         `json:"endsAt"`
+	GeneratorURL string            `json:"generatorURL"`
+}
+
+// alertSender sends alerts to the configured Alertmanagers. Unlike the notifier of Prometheus, it returns the outcome.
 type alertSender struct {
-	manager     *notifier.Manager
-	targets     map[string][]*targetgroup.Group
-	externalURL *url.URL // Empty if it is not configured.
+	client                  *http.Client
+	targets                 []*url.URL
+	externalURL             *url.URL // Empty if it is not configured.
+	sentCounts, errorCounts *prometheus.CounterVec
+	logger                  *slog.Logger
 }
 
 func newAlertSender(options config.Rules, registerer prometheus.Registerer, logger *slog.Logger) (*alertSender, error) {
+	newCounter := func(name, help string) *prometheus.CounterVec {
+		return promauto.With(registerer).NewCounterVec(
+			prometheus.CounterOpts{Name: name, Help: help}, []string{"alertmanager"})
+	}
 	externalURL, err := url.Parse(strings.TrimRight(options.ExternalURL, "/"))
 	if err != nil {
 		return nil, err
 	}
 	sender := &alertSender{
-		manager: notifier.NewManager(&notifier.Options{QueueCapacity: alertQueueCapacity, Registerer: registerer},
-			commonmodel.UTF8Validation, logger),
-		targets: map[string][]*targetgroup.Group{}, externalURL: externalURL,
+		externalURL: externalURL, logger: logger,
+		sentCounts:  newCounter("prometheus_notifications_sent_total", "Alerts that Alertmanager has accepted."),
+		errorCounts: newCounter("prometheus_notifications_errors_total", "Alerts in failed requests to Alertmanager."),
 	}
-	configuration := promconfig.Config{GlobalConfig: promconfig.GlobalConfig{ExternalLabels: labels.FromMap(options.ExternalLabels)}}
-	for index, text := range options.Alertmanagers {
+	for _, text := range options.Alertmanagers {
 		address, err := url.Parse(text)
 		if err != nil {
 			return nil, err
 		}
-		target := promconfig.DefaultAlertmanagerConfig
-		target.Scheme, target.PathPrefix = address.Scheme, strings.TrimSuffix(address.Path, "/api/v2/alerts")
-		if password, _ := address.User.Password(); address.User != nil {
-			target.HTTPClientConfig.BasicAuth = &commonconfig.BasicAuth{
-				Username: address.User.Username(), Password: commonconfig.Secret(password),
-			}
-		}
-		configuration.AlertingConfig.AlertmanagerConfigs = append(configuration.AlertingConfig.AlertmanagerConfigs, &target)
-		sender.targets[fmt.Sprint("config-", index)] = []*targetgroup.Group{{ // The key is that of AlertmanagerConfigs.ToMap.
-			Targets: []commonmodel.LabelSet{{commonmodel.AddressLabel: commonmodel.LabelValue(address.Host)}},
-		}}
+		address.Path, address.RawPath = strings.TrimSuffix(address.Path, alertsPath), ""
+		sender.targets = append(sender.targets, address.JoinPath(alertsPath))
+		sender.getCounters(sender.targets[len(sender.targets)-1]) // They start at zero.
 	}
-	return sender, sender.manager.ApplyConfig(&configuration)
+	sender.client, err = commonconfig.NewClientFromConfig(commonconfig.DefaultHTTPClientConfig, "alertmanager")
+	return sender, err
 }
 
-func (s *alertSender) run(ctx context.Context) {
-	targets := make(chan map[string][]*targetgroup.Group, 1)
-	targets <- s.targets
-	context.AfterFunc(ctx, s.manager.Stop)
-	s.manager.Run(targets)
+func (s *alertSender) getCounters(target *url.URL) (sentCount, errorCount prometheus.Counter) {
+	address := *target
+	address.User = nil
+	return s.sentCounts.WithLabelValues(address.String()), s.errorCounts.WithLabelValues(address.String())
+}
+
+// postAlerts tries every Alertmanager, and returns nil if one has received all of alerts, or none is configured.
+func (s *alertSender) postAlerts(ctx context.Context, alerts []postedAlert) error {
+	var posting sync.WaitGroup
+	problems := make([]error, len(s.targets))
+	for index, target := range s.targets {
+		posting.Go(func() {
+			for batch := range slices.Chunk(alerts, maxPostedAlertCount) {
+				if problems[index] = s.postBatch(ctx, target, batch); problems[index] != nil {
+					return
+				}
+			}
+		})
+	}
+	if posting.Wait(); slices.Contains(problems, nil) {
+		return nil
+	}
+	return errors.Join(problems...)
+}
+
+// postBatch returns nil unless a retry can help.
+func (s *alertSender) postBatch(ctx context.Context, target *url.URL, batch []postedAlert) error {
+	sentCount, errorCount := s.getCounters(target)
+	status, err := s.sendRequest(ctx, target, batch)
+	if err == nil && status/100 == 2 {
+		sentCount.Add(float64(len(batch)))
+		return nil
+	}
+	err = cmp.Or(err, fmt.Errorf("status=%d", status))
+	errorCount.Add(float64(len(batch)))
+	s.logger.Warn("a request to Alertmanager failed", "alertmanager", target.Host, "error", err)
+	if status == http.StatusBadRequest { // Alertmanager has stored the valid alerts.
+		return nil
+	}
+	return err
+}
+
+func (s *alertSender) sendRequest(ctx context.Context, target *url.URL, batch []postedAlert) (status int, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
+	defer cancel()
+	body, err := json.Marshal(batch)
+	if err != nil {
+		return 0, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), bytes.NewReader(body))
+	if err != nil {
+		return 0, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := s.client.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return response.StatusCode, err
 }
 
 // getTenantLabel returns "" for the default tenant.
@@ -93,18 +162,22 @@ func (s *Service) FormatLink(tenant, view string, parameters url.Values) string 
 	return strings.TrimSuffix(base+"/#/"+view+"?"+allParameters.Encode(), "?")
 }
 
-// queueAlerts sends notifications to the Alertmanagers without waiting.
-func (s *Service) queueAlerts(tenant string, notifications []Notification) {
-	alerts, expiry := make([]*notifier.Alert, len(notifications)), s.getTime().Add(4*ResendInterval)
+// postNotifications has the result of alertSender.postAlerts.
+func (s *Service) postNotifications(ctx context.Context, tenant string, notifications []Notification) error {
+	alerts, expiry := make([]postedAlert, len(notifications)), s.getTime().Add(4*ResendInterval)
 	for index, source := range notifications {
-		alerts[index] = &notifier.Alert{
-			Labels:      labels.NewBuilder(labels.FromMap(source.Labels)).Set(TenantLabel, getTenantLabel(tenant)).Labels(),
-			Annotations: labels.FromMap(source.Annotations), StartsAt: source.StartsAt, EndsAt: cmp.Or(source.EndsAt, expiry),
+		builder := labels.NewBuilder(labels.FromMap(s.options.Config.ExternalLabels))
+		for name, value := range source.Labels {
+			builder.Set(name, value)
+		}
+		alerts[index] = postedAlert{
+			Labels: builder.Set(TenantLabel, getTenantLabel(tenant)).Labels().Map(), Annotations: source.Annotations,
+			StartsAt: source.StartsAt, EndsAt: cmp.Or(source.EndsAt, expiry),
 			GeneratorURL: s.FormatLink(tenant, "alerts", url.Values{"search": {source.Labels[labels.AlertName]}}),
 		}
 		if source.Query == "" {
 			alerts[index].GeneratorURL = s.FormatLink(tenant, "services", nil)
 		}
 	}
-	s.sender.manager.Send(alerts...)
+	return s.sender.postAlerts(ctx, alerts)
 }

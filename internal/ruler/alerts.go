@@ -18,9 +18,11 @@ const (
 	alertsMetric, activeTimeMetric = "ALERTS", "ALERTS_FOR_STATE"
 	// resolvedRetention is the time for which a resolved alert is sent again, as in Prometheus.
 	resolvedRetention = 15 * time.Minute
+	// maxUndeliveredAge bounds the resolved alerts that wait for a destination that fails.
+	maxUndeliveredAge = 2 * maxBacklog
 )
 
-// alert is one label set of an alerting rule. Its times are evaluation times in Unix milliseconds, or zero.
+// alert is one episode of one label set of a rule. Its times are evaluation times in Unix milliseconds, or zero.
 // Prometheus keeps this state private, so it could be neither restored exactly nor held for late data.
 type alert struct {
 	Labels, Annotations map[string]string
@@ -48,51 +50,89 @@ func (a *alert) getState() rules.AlertState {
 	}
 }
 
-// advanceAlerts returns the alerts of rule at timeMillis, sorted by labels. It takes over active, the
-// result of expandAlerts. holdAlerts gets the unresolved alerts, and sets WaitingFor of those whose condition is false.
+func (a *alert) getSizeBytes() int64 {
+	const overheadBytes = 1 << 10
+	sizeBytes := overheadBytes
+	for name, text := range a.Annotations {
+		sizeBytes += len(name) + len(text)
+	}
+	return int64(sizeBytes)
+}
+
+// indexUnresolvedAlerts returns the set of their formatAlertKey.
+func indexUnresolvedAlerts(alerts []alert) map[string]bool {
+	isUnresolved := map[string]bool{}
+	for index := range alerts {
+		if alerts[index].ResolvedAt == 0 {
+			isUnresolved[formatAlertKey(&alerts[index])] = true
+		}
+	}
+	return isUnresolved
+}
+
+// advanceAlerts returns the ruleState.Alerts of rule at timeMillis, with every episode that has fired. It takes over
+// active, the result of expandAlerts. holdAlerts gets the unresolved alerts, and sets WaitingFor of those whose
+// condition is false.
 func advanceAlerts(
 	rule *rulefile.Rule, previous []alert, active map[string]*alert, timeMillis int64, holdAlerts func([]*alert),
 ) (next []alert) {
-	byLabels := make(map[string]*alert, len(previous))
+	byLabels, episodes := make(map[string]*alert, len(previous)), map[string][]alert{}
 	for _, current := range previous {
-		byLabels[formatAlertKey(&current)] = &current
+		if key := formatAlertKey(&current); current.ResolvedAt == 0 {
+			byLabels[key] = &current
+		} else {
+			episodes[key] = append(episodes[key], current)
+		}
 	}
 	for key, current := range active {
 		current.ActiveAt, current.LastTrueAt = timeMillis, timeMillis
-		var firedAt int64
-		if earlier, exists := byLabels[key]; exists && earlier.ResolvedAt == 0 {
-			current.ActiveAt, current.IncompleteTimes, firedAt = earlier.ActiveAt, earlier.IncompleteTimes, earlier.FiredAt
-		}
+		earlier := cmp.Or(byLabels[key], current)
+		current.ActiveAt, current.IncompleteTimes = earlier.ActiveAt, earlier.IncompleteTimes
 		if timeMillis-current.ActiveAt >= time.Duration(rule.For).Milliseconds() {
-			current.FiredAt = cmp.Or(firedAt, timeMillis)
+			current.FiredAt = cmp.Or(earlier.FiredAt, timeMillis)
+		} else if earlier.FiredAt != 0 { // An edit has raised rule.For.
+			earlier.ResolvedAt = timeMillis
+			episodes[key] = append(episodes[key], *earlier)
 		}
 		byLabels[key] = current
 	}
-	var unresolved []*alert
-	for _, current := range byLabels {
-		if current.ResolvedAt == 0 {
-			if unresolved = append(unresolved, current); current.LastTrueAt != timeMillis {
-				current.FirstFalseAt = cmp.Or(current.FirstFalseAt, timeMillis)
-			}
+	unresolved := slices.Collect(maps.Values(byLabels))
+	for _, current := range unresolved {
+		if current.LastTrueAt != timeMillis {
+			current.FirstFalseAt = cmp.Or(current.FirstFalseAt, timeMillis)
 		}
 	}
 	holdAlerts(unresolved)
-	for _, key := range slices.Sorted(maps.Keys(byLabels)) {
-		current := byLabels[key]
-		if current.FirstFalseAt != 0 && current.ResolvedAt == 0 && len(current.WaitingFor) == 0 {
+	for key, current := range byLabels {
+		if current.FirstFalseAt != 0 && len(current.WaitingFor) == 0 {
 			current.endCondition(time.Duration(rule.KeepFiringFor), timeMillis)
 		}
-		if current.ResolvedAt == 0 || current.FiredAt != 0 && timeMillis-current.ResolvedAt <= resolvedRetention.Milliseconds() {
-			next = append(next, *current)
+		if current.ResolvedAt == 0 || current.FiredAt != 0 {
+			episodes[key] = append(episodes[key], *current)
 		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(episodes)) {
+		next = append(next, episodes[key]...)
 	}
 	return next
 }
 
-func releaseAlerts(alerts []*alert) {
-	for _, current := range alerts {
-		current.WaitingFor = nil
+// isRequired reports whether current is unresolved, or still waits for its delivery.
+func (e *evaluation) isRequired(current *alert) bool {
+	return current.ResolvedAt == 0 || current.ResolvedAt > min(e.delivered.Annotator, e.delivered.Alertmanager) &&
+		e.time.UnixMilli()-current.ResolvedAt <= maxUndeliveredAge.Milliseconds()
+}
+
+// pruneAlerts keeps the required alerts and, with repeatsResolutions, the last episodes within resolvedRetention.
+func (e *evaluation) pruneAlerts(alerts []alert, repeatsResolutions bool) (kept []alert) {
+	for index, current := range alerts {
+		isLast := index+1 == len(alerts) || !maps.Equal(current.Labels, alerts[index+1].Labels)
+		if e.isRequired(&current) ||
+			repeatsResolutions && isLast && e.time.UnixMilli()-current.ResolvedAt <= resolvedRetention.Milliseconds() {
+			kept = append(kept, current)
+		}
 	}
+	return kept
 }
 
 func (a *alert) endCondition(keepFiringFor time.Duration, timeMillis int64) {

@@ -31,8 +31,10 @@ type correction struct {
 	sampleCount        int
 }
 
-// expandCorrectedAlerts is expandAlerts for the corrected result of rule.
-func (e *evaluation) expandCorrectedAlerts(ctx context.Context, rule *rulefile.Rule, startTime, endTime time.Time) (map[string]*alert, error) {
+// expandCorrectedAlerts is expandAlerts for the corrected result of rule. It can omit all but alerts.
+func (e *evaluation) expandCorrectedAlerts(
+	ctx context.Context, rule *rulefile.Rule, alerts []*alert, startTime, endTime time.Time,
+) (map[string]*alert, error) {
 	c := correction{*e, startTime, endTime, map[*rulefile.Rule]bool{}, map[*rulefile.Rule]inputWindow{}, 0}
 	c.overlay = maps.Clone(e.overlay)
 	if err := c.correctInputs(ctx, rule); err != nil {
@@ -42,7 +44,15 @@ func (e *evaluation) expandCorrectedAlerts(ctx context.Context, rule *rulefile.R
 	if err != nil {
 		return nil, err
 	}
-	return c.expandAlerts(ctx, rule, samples)
+	quota := alertQuota{isKnown: map[string]bool{}}
+	for _, current := range alerts {
+		quota.isKnown[formatAlertKey(current)] = true
+	}
+	active, err := c.expandAlerts(ctx, rule, samples, &quota)
+	if len(active) > 0 { // This quota has left out the other alerts, so they show no overflow.
+		delete(active, formatAlertKey(newOverflowAlert(rule, 0)))
+	}
+	return active, err
 }
 
 // correctInputs adds the samples of each recording rule that rule reads to c.overlay, after those that this reads.

@@ -3,9 +3,8 @@ package ruler
 import (
 	"context"
 	"maps"
+	"sync"
 	"time"
-
-	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/admission"
 )
@@ -15,54 +14,118 @@ const (
 	annotationTimeout = 7 * time.Second
 	// pendingResendInterval lets a late cause arrive within Alertmanager's default group_wait of 30 s.
 	pendingResendInterval = 5 * time.Second
+	// transitionInterval separates the transitions of one alert, because Alertmanager keeps only the newest.
+	transitionInterval = time.Second
 )
 
 // Annotator returns further annotations for each of alerts, and whether they are about to change. It ends with ctx.
-type Annotator func(ctx context.Context, tenant string, alerts []Notification) (_ []map[string]string, isPending bool, _ error)
+// The transitions of one label set are in order, and can be repeated.
+type Annotator func(
+	ctx context.Context, tenant string, alerts []Notification,
+) (_ []map[string]string, isPending bool, _ error)
 
-// Delivery sends the successive states of one set of alerts. It is for one goroutine.
+// deliveryTimes has an evaluation time in Unix milliseconds for each destination of transitions.
+type deliveryTimes struct {
+	Annotator    int64 `cbor:",omitempty"`
+	Alertmanager int64 `cbor:",omitempty"`
+}
+
+// Delivery sends each transition of one set of alerts at least once, in order. Send is for one goroutine.
 type Delivery struct {
 	tenant   string
 	annotate Annotator
-	queue    func(tenant string, alerts []Notification)
-	// annotations has the last result of annotate by the hash of the labels. It replaces that of a failed call.
-	annotations map[uint64]map[string]string
+	post     func(ctx context.Context, tenant string, alerts []Notification) error
+	// annotations has the last result of annotate by alertHistory.key. It replaces that of a failed call.
+	annotations map[string]map[string]string
+	// postedTimes has the time of the last transition that Alertmanager got of each alert, while others are behind.
+	postedTimes map[string]int64
 	hasFailed   bool
+
+	mutex     sync.Mutex
+	delivered deliveryTimes // Each destination has all transitions through its time.
 }
 
 // NewDelivery returns a Delivery to the Alertmanagers.
 func (s *Service) NewDelivery(tenant string, annotate Annotator) *Delivery {
-	return &Delivery{tenant: tenant, annotate: annotate, queue: s.queueAlerts}
+	return &Delivery{tenant: tenant, annotate: annotate, post: s.postNotifications}
 }
 
-// Send annotates and queues alerts, and returns the time after which they are due again. An alert's own annotations take
-// precedence.
-func (d *Delivery) Send(ctx context.Context, alerts []Notification) time.Duration {
-	if len(alerts) == 0 {
+// advanceDelivered raises the delivered times to those of minimum, and returns them.
+func (d *Delivery) advanceDelivered(minimum deliveryTimes) deliveryTimes {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.delivered.Annotator = max(d.delivered.Annotator, minimum.Annotator)
+	d.delivered.Alertmanager = max(d.delivered.Alertmanager, minimum.Alertmanager)
+	return d.delivered
+}
+
+func (d *Delivery) getDelivered() deliveryTimes { return d.advanceDelivered(deliveryTimes{}) }
+
+// Send takes all episodes that are known at stateTime, and returns the delay before the next call. It sends the next
+// undelivered transition of each label set, or else repeats the last. An alert's own annotations take precedence.
+func (d *Delivery) Send(ctx context.Context, episodes []Notification, stateTime time.Time) time.Duration {
+	histories := listHistories(episodes)
+	if len(histories) == 0 {
 		return ResendInterval
 	}
+	isPending, annotationErr := d.annotateHistories(ctx, histories)
+	if annotationErr == nil {
+		d.advanceDelivered(deliveryTimes{Annotator: stateTime.UnixMilli()})
+	}
+	hasMore, postErr := d.postNextTransitions(ctx, histories)
+	if postErr == nil && !hasMore {
+		d.postedTimes = nil
+		d.advanceDelivered(deliveryTimes{Alertmanager: stateTime.UnixMilli()})
+	}
+	isFirstFailure := (annotationErr != nil || postErr != nil) && !d.hasFailed
+	switch d.hasFailed = annotationErr != nil || postErr != nil; {
+	case hasMore && postErr == nil:
+		return transitionInterval
+	case isPending || isFirstFailure || findBacklog(episodes, d.getDelivered()) != deliveryTimes{}:
+		return pendingResendInterval
+	default:
+		return ResendInterval
+	}
+}
+
+// annotateHistories passes all undelivered transitions to the Annotator at once, and sets d.annotations.
+func (d *Delivery) annotateHistories(ctx context.Context, histories []alertHistory) (isPending bool, err error) {
+	defer admission.RecoverPanic(&err)
 	ctx, cancel := context.WithTimeout(ctx, annotationTimeout)
 	defer cancel()
 	ctx, request := admission.Start(ctx, admission.Investigation, d.tenant)
 	defer request.Finish()
-	added, isPending, err := d.annotate(ctx, d.tenant, alerts)
+	var transitions []Notification
+	lastIndexes, deliveredTime := map[string]int{}, d.getDelivered().Annotator
+	for _, history := range histories {
+		transitions = append(transitions, history.listTransitionsAfter(deliveredTime)...)
+		lastIndexes[history.key] = len(transitions) - 1
+	}
+	added, isPending, err := d.annotate(ctx, d.tenant, transitions)
+	if err != nil {
+		return false, err
+	}
+	d.annotations = make(map[string]map[string]string, len(histories))
+	for key, index := range lastIndexes {
+		d.annotations[key] = added[index]
+	}
+	return isPending, nil
+}
+
+// postNextTransitions posts one notification for each of histories, and reports whether any has a later one.
+func (d *Delivery) postNextTransitions(ctx context.Context, histories []alertHistory) (hasMore bool, _ error) {
+	alerts, postedTimes := make([]Notification, len(histories)), make(map[string]int64, len(histories))
+	deliveredTime := d.getDelivered().Alertmanager
+	for index, history := range histories {
+		remaining := history.listTransitionsAfter(max(deliveredTime, d.postedTimes[history.key]))
+		hasMore, postedTimes[history.key] = hasMore || len(remaining) > 1, remaining[0].getTransitionTime()
+		alerts[index], alerts[index].Annotations = remaining[0], map[string]string{}
+		maps.Copy(alerts[index].Annotations, d.annotations[history.key])
+		maps.Copy(alerts[index].Annotations, remaining[0].Annotations)
+	}
+	err := d.post(ctx, d.tenant, alerts)
 	if err == nil {
-		d.annotations = map[uint64]map[string]string{}
+		d.postedTimes = postedTimes
 	}
-	annotated := make([]Notification, len(alerts))
-	for index, alert := range alerts {
-		hash := labels.FromMap(alert.Labels).Hash()
-		if err == nil {
-			d.annotations[hash] = added[index]
-		}
-		annotated[index], annotated[index].Annotations = alert, map[string]string{}
-		maps.Copy(annotated[index].Annotations, d.annotations[hash])
-		maps.Copy(annotated[index].Annotations, alert.Annotations)
-	}
-	d.queue(d.tenant, annotated)
-	isFirstFailure := err != nil && !d.hasFailed
-	if d.hasFailed = err != nil; isPending || isFirstFailure {
-		return pendingResendInterval
-	}
-	return ResendInterval
+	return hasMore, err
 }

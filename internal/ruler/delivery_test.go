@@ -2,7 +2,10 @@ package ruler
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +16,10 @@ func TestStalledAnnotatorDelaysANotificationOnlyByItsTimeout(t *testing.T) {
 		var isStalled bool
 		var actual map[string]string
 		delivery := Delivery{
-			queue: func(_ string, alerts []Notification) { actual = alerts[0].Annotations },
+			post: func(_ context.Context, _ string, alerts []Notification) error {
+				actual = alerts[0].Annotations
+				return nil
+			},
 			annotate: func(ctx context.Context, _ string, _ []Notification) ([]map[string]string, bool, error) {
 				if isStalled {
 					<-ctx.Done()
@@ -25,10 +31,98 @@ func TestStalledAnnotatorDelaysANotificationOnlyByItsTimeout(t *testing.T) {
 		for index, expected := range []map[string]string{plain, annotated, annotated} {
 			isStalled, actual = index != 1, nil
 			startTime := time.Now()
-			delivery.Send(t.Context(), []Notification{{Annotations: plain}})
+			delivery.Send(t.Context(), []Notification{{Annotations: plain}}, startTime)
 			if delay := time.Since(startTime); delay > annotationTimeout || !maps.Equal(actual, expected) {
 				t.Errorf("notification %d has annotations=%v after delay=%s, expected %v", index, actual, delay, expected)
 			}
 		}
 	})
+}
+
+func newEpisode(name string, startMillis, endMillis int64) Notification {
+	return Notification{
+		Labels: map[string]string{"alertname": name}, StartsAt: convertMillis(startMillis), EndsAt: convertMillis(endMillis),
+	}
+}
+
+// destination records each call as the transitions that it has, such as a+1 for a firing and a-2 for a resolution.
+type destination struct {
+	calls []string
+	err   error
+}
+
+func (d *destination) receiveAlerts(_ context.Context, _ string, alerts []Notification) error {
+	var transitions []string
+	for _, alert := range alerts {
+		sign := map[bool]string{true: "+", false: "-"}[alert.EndsAt.IsZero()]
+		transitions = append(transitions, fmt.Sprint(alert.Labels["alertname"], sign, alert.getTransitionTime()))
+	}
+	if d.err == nil {
+		d.calls = append(d.calls, fmt.Sprint(transitions))
+	}
+	return d.err
+}
+
+func (d *destination) expectCalls(t *testing.T, expected ...string) {
+	t.Helper()
+	if !slices.Equal(d.calls, expected) {
+		t.Errorf("calls=%v, expected %v", d.calls, expected)
+	}
+	d.calls = nil
+}
+
+func newTestDelivery() (_ *Delivery, annotator, alertmanager *destination) {
+	annotator, alertmanager = &destination{}, &destination{}
+	annotate := func(ctx context.Context, tenant string, alerts []Notification) ([]map[string]string, bool, error) {
+		return make([]map[string]string, len(alerts)), false, annotator.receiveAlerts(ctx, tenant, alerts)
+	}
+	return &Delivery{post: alertmanager.receiveAlerts, annotate: annotate}, annotator, alertmanager
+}
+
+func TestEachTransitionIsDeliveredInOrder(t *testing.T) {
+	delivery, annotator, alertmanager := newTestDelivery()
+	episodes := []Notification{newEpisode("a", 1, 2), newEpisode("a", 4, 0), newEpisode("b", 3, 5)}
+	for _, expectedDelay := range []time.Duration{transitionInterval, transitionInterval, ResendInterval, ResendInterval} {
+		if delay := delivery.Send(t.Context(), episodes, convertMillis(5)); delay != expectedDelay {
+			t.Errorf("delay=%s, expected %s", delay, expectedDelay)
+		}
+	}
+	alertmanager.expectCalls(t, "[a+1 b+3]", "[a-2 b-5]", "[a+4 b-5]", "[a+4 b-5]")
+	annotator.expectCalls(t, "[a+1 a-2 a+4 b+3 b-5]", "[a+4 b-5]", "[a+4 b-5]", "[a+4 b-5]")
+}
+
+func TestNextOwnerDeliversOnlyWhatADestinationLacks(t *testing.T) {
+	for _, isAnnotatorDown := range []bool{true, false} {
+		delivery, annotator, alertmanager := newTestDelivery()
+		failing, healthy := annotator, alertmanager
+		if !isAnnotatorDown {
+			failing, healthy = alertmanager, annotator
+		}
+		failing.err = errors.New("unreachable")
+		episodes := []Notification{newEpisode("a", 1, 2)}
+		for range 3 {
+			delivery.Send(t.Context(), episodes, convertMillis(3))
+		}
+		state := groupState{Time: 3, Backlog: findBacklog(episodes, delivery.getDelivered())}
+		next := &Delivery{post: delivery.post, annotate: delivery.annotate, delivered: state.getDelivered()}
+		failing.err, healthy.calls = nil, nil
+		next.Send(t.Context(), episodes, convertMillis(3))
+		next.Send(t.Context(), episodes, convertMillis(3))
+		if healthy.expectCalls(t, "[a-2]", "[a-2]"); isAnnotatorDown {
+			failing.expectCalls(t, "[a+1 a-2]", "[a-2]")
+		} else {
+			failing.expectCalls(t, "[a+1]", "[a-2]")
+		}
+	}
+}
+
+func TestAlertOfSeveralRulesResolvesWithTheLast(t *testing.T) {
+	delivery, _, alertmanager := newTestDelivery()
+	for _, episodes := range [][]Notification{
+		{newEpisode("a", 1, 0), newEpisode("a", 2, 3)}, {newEpisode("a", 4, 0), newEpisode("a", 1, 4)},
+		{newEpisode("a", 4, 6), newEpisode("a", 1, 4)},
+	} {
+		delivery.Send(t.Context(), episodes, convertMillis(episodes[1].getTransitionTime()))
+	}
+	alertmanager.expectCalls(t, "[a+1]", "[a+1]", "[a-6]")
 }

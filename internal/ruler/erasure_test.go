@@ -82,7 +82,7 @@ func TestAlertKeepsItsStartWhenItsLabelGetsOrLosesAMask(t *testing.T) {
 		active := map[string]*alert{formatAlertKey(current): current}
 		previous := continueMaskedAlerts([]*redact.Masker{masker},
 			[]alert{{Labels: testCase.before, ActiveAt: 1, FiredAt: 1}}, active)
-		alerts := slices.DeleteFunc(advanceAlerts(&rulefile.Rule{}, previous, active, 9, releaseAlerts),
+		alerts := slices.DeleteFunc(advanceAlerts(&rulefile.Rule{}, previous, active, 9, func([]*alert) {}),
 			func(other alert) bool { return other.ResolvedAt != 0 })
 		if len(alerts) != 1 || alerts[0].ActiveAt != testCase.expectedActiveAt ||
 			!maps.Equal(alerts[0].Labels, testCase.after) {

@@ -20,11 +20,8 @@ import (
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
 
-const (
-	// maxGroupBytes keeps the results of a group, with the markers of the previous ones, within one batch.
-	maxGroupBytes     = 24 << 20
-	maxRuleAlertCount = 10_000
-)
+// maxGroupBytes keeps the results of a group, with the markers of the previous ones, within one batch.
+const maxGroupBytes = 24 << 20
 
 // evaluation computes the state of a group at one time, under one epoch.
 type evaluation struct {
@@ -36,6 +33,9 @@ type evaluation struct {
 	// canRetry makes a transient failure of a rule that was healthy an error of the whole evaluation.
 	canRetry  bool
 	freeBytes int64
+	delivered deliveryTimes
+
+	editedAlerts map[string]alert // The result of listEditedAlerts.
 
 	overlay      promquery.Overlay
 	series       seriesSet // Those with a sample.
@@ -60,7 +60,7 @@ func (e *evaluation) computeState(ctx context.Context, previous *groupState) (_ 
 	defer e.options.Log.Queries.HoldEpoch(e.snapshot)()
 	ctx, request := admission.Start(ctx, admission.Read, e.group.tenant)
 	defer request.Finish()
-	e.overlay, e.series = promquery.Overlay{}, seriesSet{}
+	e.overlay, e.series, e.editedAlerts = promquery.Overlay{}, seriesSet{}, e.group.listEditedAlerts(previous)
 	state := &groupState{Time: e.time.UnixMilli(), IsIncomplete: !e.isCovered, IsDeleted: e.group.isDeleted}
 	previousByKey := previous.indexRules()
 	for index, key := range e.group.listRuleKeys() {
@@ -79,7 +79,7 @@ func (e *evaluation) computeState(ctx context.Context, previous *groupState) (_ 
 	}
 	for _, earlier := range previous.Rules {
 		if _, isRemoved := previousByKey[earlier.Key]; isRemoved {
-			if err := e.endRule(state, earlier); err != nil {
+			if err := e.endRule(ctx, state, earlier); err != nil {
 				return nil, err
 			}
 		}
@@ -88,33 +88,14 @@ func (e *evaluation) computeState(ctx context.Context, previous *groupState) (_ 
 	return state, err
 }
 
-// endRule resolves the alerts of a rule that has left the group, and ends its series unless another rule records them.
-func (e *evaluation) endRule(state *groupState, removed ruleState) error {
-	markers, err := listStaleMarkers(removed.Samples, e.series, e.getQueryTime().UnixMilli())
-	e.staleMarkers = append(e.staleMarkers, slices.DeleteFunc(markers, func(marker promql.Sample) bool {
-		return slices.ContainsFunc(e.group.set.producers[marker.Metric.Get(nameLabel)], func(source producer) bool {
-			return source.group != e.group
-		})
-	})...)
-	removed.Samples, removed.Error = nil, ""
-	removed.Alerts = advanceAlerts(&rulefile.Rule{}, removed.Alerts, nil, state.Time, releaseAlerts)
-	if len(removed.Alerts) > 0 {
-		state.Rules = append(state.Rules, removed)
-	}
-	return err
-}
-
-func (e *evaluation) evaluateRule(ctx context.Context, rule *rulefile.Rule, previous ruleState) (result ruleState, _ error) {
-	samples, err := e.runRuleQuery(ctx, rule)
-	if err != nil {
-		return result, err
-	}
-	if rule.Record != "" { // Prometheus's rule gets the result of the expression, which can be LogQL.
-		getResult := func(context.Context, string, time.Time) (promql.Vector, error) { return samples, nil }
-		samples, err = rules.NewRecordingRule(rule.Record, &parser.StringLiteral{}, labels.FromMap(rule.Labels)).
-			Eval(ctx, e.group.QueryOffset, e.time, getResult, nil, e.group.Limit)
+func (e *evaluation) evaluateRule(
+	ctx context.Context, rule *rulefile.Rule, previous ruleState,
+) (result ruleState, err error) {
+	var samples promql.Vector
+	if rule.Record != "" {
+		samples, err = e.recordSamples(ctx, rule)
 	} else {
-		result.Alerts, err = e.computeAlerts(ctx, rule, samples, previous.Alerts)
+		result.Alerts, err = e.computeAlerts(ctx, rule, previous.Alerts)
 		samples = buildAlertSamples(result.Alerts, e.getQueryTime().UnixMilli())
 	}
 	if err != nil {
@@ -127,8 +108,20 @@ func (e *evaluation) evaluateRule(ctx context.Context, rule *rulefile.Rule, prev
 	return result, err
 }
 
-func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, samples promql.Vector, previous []alert) ([]alert, error) {
-	active, err := e.expandAlerts(ctx, rule, samples)
+// recordSamples passes the result of the expression, which can be LogQL, to Prometheus's recording rule.
+func (e *evaluation) recordSamples(ctx context.Context, rule *rulefile.Rule) (promql.Vector, error) {
+	runQuery := func(context.Context, string, time.Time) (promql.Vector, error) { return e.runRuleQuery(ctx, rule) }
+	return rules.NewRecordingRule(rule.Record, &parser.StringLiteral{}, labels.FromMap(rule.Labels)).
+		Eval(ctx, e.group.QueryOffset, e.time, runQuery, nil, e.group.Limit)
+}
+
+func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, previous []alert) ([]alert, error) {
+	samples, err := e.runRuleQuery(ctx, rule)
+	if err != nil {
+		return nil, err
+	}
+
+	active, err := e.expandAlerts(ctx, rule, samples, e.newAlertQuota(previous))
 	if err != nil {
 		return nil, err
 	}
@@ -136,12 +129,16 @@ func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, sam
 	if err != nil {
 		return nil, err
 	}
-	previous = continueMaskedAlerts(maskers, previous, active)
+	previous = continueMaskedAlerts(maskers, continueEditedAlerts(e.editedAlerts, previous, active), active)
 	finder := lateOriginFinder{evaluation: e, rule: rule}
 	alerts := advanceAlerts(rule, previous, active, e.time.UnixMilli(), func(unresolved []*alert) {
 		err = finder.holdAlerts(ctx, unresolved)
 	})
-	return alerts, err
+	next := ruleState{Alerts: e.pruneAlerts(alerts, true)}
+	if next.getSizeBytes() > e.freeBytes/2 { // The repetition of a resolution is optional.
+		next.Alerts = e.pruneAlerts(alerts, false)
+	}
+	return next.Alerts, err
 }
 
 // addSamples sets result.Samples, and shows them to the later rules. Of several rules with one series, the first counts.
@@ -150,7 +147,7 @@ func (e *evaluation) addSamples(result *ruleState, samples promql.Vector, previo
 	if result.Samples, err = encodeSamples(samples); err != nil {
 		return err
 	}
-	if sizeBytes := result.getSizeBytes(); sizeBytes > e.freeBytes {
+	if sizeBytes := result.getSizeBytes(); sizeBytes > max(e.freeBytes, 0) && len(result.Alerts) == 0 { // See alertQuota.
 		return fmt.Errorf("the result has series_count=%d and size_bytes=%d, but its group and tenant have only free_bytes=%d",
 			len(samples), sizeBytes, e.freeBytes)
 	}

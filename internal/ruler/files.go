@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -23,6 +24,7 @@ var fileNamePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_ .@+-]{0,199}$`)
 type parsedFile struct {
 	catalog.RuleFile
 	groups []*rulefile.Group
+	err    error // Why it has no groups, as when another release has stored it.
 }
 
 func (f *parsedFile) describe() client.RuleFile {
@@ -46,7 +48,7 @@ func isSameFile(a, b catalog.RuleFile) bool {
 	return a.Tenant == b.Tenant && a.Name == b.Name && a.UpdatedAt == b.UpdatedAt
 }
 
-// getRuleSets returns the immutable rules of each tenant. It parses only the files that have changed.
+// getRuleSets returns the immutable rules of each tenant that has had any. It parses only the changed files.
 func (s *Service) getRuleSets() map[string]*ruleSet {
 	c := &s.ruleSets
 	c.mutex.Lock()
@@ -56,12 +58,14 @@ func (s *Service) getRuleSets() map[string]*ruleSet {
 		return c.sets
 	}
 	filesByTenant := map[string][]*parsedFile{}
+	for tenant := range c.sets {
+		filesByTenant[tenant] = nil
+	}
 	for _, file := range files {
 		parsed := c.sets[file.Tenant].findFile(file.Name)
 		if parsed == nil || !isSameFile(parsed.RuleFile, file) {
-			var err error
-			if parsed, err = s.parseFile(file); err != nil {
-				s.options.Logger.Error("a stored rule file is invalid", "tenant", file.Tenant, "error", err)
+			if parsed = s.parseFile(file); parsed.err != nil {
+				s.options.Logger.Error("a stored rule file is invalid", "tenant", file.Tenant, "error", parsed.err)
 			}
 		}
 		filesByTenant[file.Tenant] = append(filesByTenant[file.Tenant], parsed)
@@ -76,23 +80,25 @@ func (s *Service) getRuleSets() map[string]*ruleSet {
 	return sets
 }
 
-// parseFile returns a file without groups on an error.
-func (s *Service) parseFile(file catalog.RuleFile) (*parsedFile, error) {
-	parsed := &parsedFile{RuleFile: file}
-	content, err := zstd.DecodeTo(nil, file.Content)
-	if err == nil {
-		parsed.groups, err = rulefile.Parse(file.Name, content, file.Language, s.options.PromQL.GetParser())
+// getRuleSet returns the same pointer until the rules of tenant change.
+func (s *Service) getRuleSet(tenant string) *ruleSet {
+	return cmp.Or(s.getRuleSets()[tenant], emptyRuleSet)
+}
+
+func (s *Service) parseFile(file catalog.RuleFile) (parsed *parsedFile) {
+	parsed = &parsedFile{RuleFile: file}
+	defer admission.RecoverPanic(&parsed.err)
+	var content []byte
+	if content, parsed.err = zstd.DecodeTo(nil, file.Content); parsed.err == nil {
+		parsed.groups, parsed.err = rulefile.Parse(file.Name, content, file.Language, s.options.PromQL.GetParser())
 	}
-	return parsed, err
+	return parsed
 }
 
 // readRuleSet returns the rules of tenant, with every change that was acknowledged before the call.
 func (s *Service) readRuleSet(ctx context.Context, tenant string) (*ruleSet, error) {
 	_, err := s.options.Control.ResolveSnapshot(ctx, tenant, "")
-	if set := s.getRuleSets()[tenant]; set != nil {
-		return set, err
-	}
-	return &ruleSet{}, err
+	return s.getRuleSet(tenant), err
 }
 
 // PutFile validates content and makes it the rule file name of tenant.
@@ -105,11 +111,11 @@ func (s *Service) PutFile(ctx context.Context, tenant, name, language string, co
 	set, err := s.readRuleSet(ctx, tenant)
 	if err == nil {
 		const parsedBytesPerByte = 40 // YAML nodes and syntax trees.
-		err = admission.UseMemory(ctx, parsedBytesPerByte*int64(len(content)), func(context.Context) (err error) {
-			parsed, err = s.parseFile(catalog.RuleFile{
+		err = admission.UseMemory(ctx, parsedBytesPerByte*int64(len(content)), func(context.Context) error {
+			parsed = s.parseFile(catalog.RuleFile{
 				Tenant: tenant, Name: name, Language: language, Content: zstd.EncodeTo(nil, content), UpdatedAt: s.getTime().UnixNano(),
 			})
-			return err
+			return parsed.err
 		})
 	}
 	if err != nil {

@@ -134,7 +134,8 @@ func (f *lateOriginFinder) holdCorrectedAlerts(ctx context.Context, alerts []*al
 	if len(alerts) == 0 {
 		return
 	}
-	corrected, err := f.expandCorrectedAlerts(ctx, f.rule, time.Unix(0, max(times.Start, oldestTime)), time.Unix(0, times.End))
+	corrected, err := f.expandCorrectedAlerts(ctx, f.rule, alerts,
+		time.Unix(0, max(times.Start, oldestTime)), time.Unix(0, times.End))
 	for _, current := range alerts {
 		const name = "recorded samples that lack late data"
 		if err != nil {

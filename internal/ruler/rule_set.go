@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -26,6 +27,8 @@ type ruleSet struct {
 	producers   map[string][]producer // By the name of the recorded metric.
 }
 
+var emptyRuleSet = &ruleSet{}
+
 type producer struct {
 	group *group
 	rule  *rulefile.Rule
@@ -43,6 +46,8 @@ type group struct {
 	// placementKey is equal for groups that are connected through upstreamKeys, so that one node runs them.
 	placementKey string
 	isDeleted    bool
+	// isSuspended accompanies isDeleted if the group can be in an invalid file. It then keeps its state.
+	isSuspended bool
 }
 
 func newRuleSet(files []*parsedFile, defaultInterval time.Duration) *ruleSet {
@@ -170,13 +175,18 @@ func (s *ruleSet) findFile(name string) *parsedFile {
 	return nil
 }
 
-// withoutRules returns g as deleted from set, which can be nil. Its last evaluation ends its series and alerts.
+// withoutRules returns g as deleted from set. Its last evaluations end its series and alerts. The File of g is empty if
+// it is unknown.
 func (g *group) withoutRules(set *ruleSet) *group {
-	if g.isDeleted {
+	if g.isDeleted && g.set == set {
 		return g
 	}
 	deleted := *g
-	deleted.Rules, deleted.upstreamKeys, deleted.set, deleted.isDeleted = nil, nil, cmp.Or(set, &ruleSet{}), true
+	deleted.Rules, deleted.upstreamKeys, deleted.set, deleted.isDeleted = nil, nil, set, true
+	fileName, _, _ := strings.Cut(g.File, "/")
+	deleted.isSuspended = slices.ContainsFunc(set.files, func(file *parsedFile) bool {
+		return file.err != nil && (fileName == "" || file.Name == fileName)
+	})
 	return &deleted
 }
 

@@ -6,9 +6,11 @@
 //   - The samples of an evaluation are stored before the next one is committed. They are one batch that is a function
 //     of the record, so a new owner repeats it as a duplicate.
 //   - An alert ends only through an evaluation that has the data of every origin that can have caused it.
+//   - A committed state keeps each firing and resolution until it is delivered, or older than maxUndeliveredAge.
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -99,7 +101,7 @@ func (s *Service) Run(ctx context.Context, annotate Annotator) {
 	s.annotate = annotate
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { s.sender.run(ctx) })
+	tasks.Go(func() { s.endOrphanGroups(ctx, &tasks) })
 	for admission.Sleep(ctx, reconcileInterval) == nil {
 		s.reconcileRunners(ctx, &tasks)
 	}
@@ -115,11 +117,10 @@ func (s *Service) reconcileRunners(ctx context.Context, tasks *sync.WaitGroup) {
 	defer s.mutex.Unlock()
 	for tenant, runners := range s.tenants {
 		for key, running := range runners.byKey {
-			current := running.group.Load()
-			if set := sets[tenant]; set != nil && set.groupsByKey[key] != nil {
-				current = set.groupsByKey[key]
-			} else {
-				current = current.withoutRules(set)
+			set := cmp.Or(sets[tenant], emptyRuleSet)
+			current := set.groupsByKey[key]
+			if current == nil {
+				current = running.group.Load().withoutRules(set)
 			}
 			if running.setGroup(current); !isOwned(current) && !current.isDeleted {
 				running.cancel()
@@ -138,22 +139,28 @@ func (s *Service) reconcileRunners(ctx context.Context, tasks *sync.WaitGroup) {
 	}
 }
 
+// startRunnerLocked does nothing if the group of current has a runner.
 func (s *Service) startRunnerLocked(ctx context.Context, tasks *sync.WaitGroup, current *group) {
 	runners := s.tenants[current.tenant]
 	if runners == nil {
 		runners = &tenantRunners{byKey: map[string]*runner{}, slots: semaphore.NewWeighted(maxTenantEvaluations)}
 		s.tenants[current.tenant] = runners
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	if runners.byKey[current.key] != nil {
+		return
+	}
+	runnerContext, cancel := context.WithCancel(ctx)
 	started := newRunner(s, runners, current, cancel)
 	runners.byKey[current.key] = started
 	tasks.Go(func() {
-		defer cancel()
-		started.run(ctx)
+		isFinished := started.run(runnerContext)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		runners.resultBytes -= started.progress.Load().state.getSizeBytes()
 		delete(runners.byKey, current.key)
+		if last := started.group.Load(); last.isDeleted && !isFinished && ctx.Err() == nil { // No set has it.
+			s.startRunnerLocked(ctx, tasks, last)
+		}
 	})
 }
 

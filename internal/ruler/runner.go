@@ -22,6 +22,8 @@ const (
 	// maxBacklog is the age of the oldest missed time that is still evaluated, beyond the wait for data. maxSlowBacklog
 	// replaces it for a group that takes over half of its interval, and so would hardly catch up.
 	maxBacklog, maxSlowBacklog = time.Hour, 5 * time.Minute
+	// deletedGroupInterval separates the evaluations of a deleted group, until its alerts have ended and are delivered.
+	deletedGroupInterval = 5 * time.Second
 )
 
 // progress is what other goroutines see of a runner. It is immutable.
@@ -40,6 +42,7 @@ type runner struct {
 	*Service
 	tenant   *tenantRunners
 	cancel   context.CancelFunc
+	delivery *Delivery
 	group    atomic.Pointer[group]
 	progress atomic.Pointer[progress]
 	// Each channel has room for one signal.
@@ -53,7 +56,7 @@ type runner struct {
 
 func newRunner(service *Service, tenant *tenantRunners, current *group, cancel context.CancelFunc) *runner {
 	r := &runner{
-		Service: service, tenant: tenant, cancel: cancel,
+		Service: service, tenant: tenant, cancel: cancel, delivery: service.NewDelivery(current.tenant, service.annotate),
 		groupChanged: make(chan struct{}, 1), alertsChanged: make(chan struct{}, 1),
 	}
 	r.group.Store(current)
@@ -87,11 +90,11 @@ func (r *runner) updateProgress(update func(*progress)) {
 }
 
 // run returns when ctx ends, or once a deleted group has ended its series and alerts.
-func (r *runner) run(ctx context.Context) {
+func (r *runner) run(ctx context.Context) (isFinished bool) {
 	var notifying sync.WaitGroup
 	notifying.Go(func() { r.sendAlerts(ctx) })
 	defer notifying.Wait()
-	defer close(r.alertsChanged)
+	defer r.cancel()
 	for failureCount := 0; ctx.Err() == nil; {
 		current := r.group.Load()
 		delay, err := r.advance(ctx, current)
@@ -99,8 +102,8 @@ func (r *runner) run(ctx context.Context) {
 			const maxRetryDelay = 5 * time.Second
 			r.updateProgress(func(next *progress) { next.failure = err.Error() })
 			delay = min(time.Duration(failureCount)*minPollInterval, maxRetryDelay)
-		} else if failureCount = 0; current.isDeleted && r.progress.Load().state.IsDeleted {
-			return
+		} else if failureCount = 0; current.isDeleted && r.progress.Load().state.isFinal() {
+			return true
 		}
 		select {
 		case <-time.After(delay):
@@ -108,14 +111,19 @@ func (r *runner) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+	return false
 }
 
 // advance evaluates the next time of current, or returns how long to wait for it.
 func (r *runner) advance(ctx context.Context, current *group) (delay time.Duration, err error) {
-	if r.loadedAt.IsZero() {
+	defer admission.RecoverPanic(&err)
+	if r.loadedAt.IsZero() || current.isSuspended {
 		if err := r.loadState(ctx, current); err != nil {
 			return 0, fmt.Errorf("load the last evaluation: %w", err)
 		}
+	}
+	if current.isSuspended {
+		return ResendInterval, nil
 	}
 	evaluationTime, skippedCount := r.chooseTime(current)
 	r.updateProgress(func(next *progress) { next.next = evaluationTime })
@@ -133,6 +141,9 @@ func (r *runner) advance(ctx context.Context, current *group) (delay time.Durati
 	}
 	if err != nil || delay > 0 {
 		return delay, err
+	}
+	if current.isDeleted && current.set != r.getRuleSet(current.tenant) { // The poll has confirmed a newer catalog.
+		return reconcileInterval, nil
 	}
 	state, err := r.evaluate(ctx, &evaluation{Service: r.Service, inputs: data, group: current, time: evaluationTime})
 	if err != nil {
@@ -154,7 +165,11 @@ func (r *runner) chooseTime(current *group) (_ time.Time, skippedCount int) {
 		previous = current.updatedAt
 	}
 	if current.isDeleted {
-		return previous.Add(time.Millisecond), 0
+		next := previous.Add(time.Millisecond)
+		if dueTime := r.progress.Load().advancedAt.Add(deletedGroupInterval); state.IsDeleted && dueTime.After(next) {
+			next = dueTime
+		}
+		return next, 0
 	}
 	if state.Duration > current.Interval/2 {
 		backlog = maxSlowBacklog
@@ -177,8 +192,10 @@ func (r *runner) evaluate(ctx context.Context, e *evaluation) (*groupState, erro
 	e.freeBytes = min(maxGroupBytes, max(r.options.MemoryBytes-r.tenant.resultBytes, 0)+ownBytes)
 	r.mutex.Unlock()
 	e.canRetry = r.failingSince.IsZero() || time.Since(r.failingSince) < retryTimeout
+	e.delivered = r.delivery.getDelivered()
 	state, err := e.computeState(ctx, previous)
 	if err == nil {
+		state.Backlog = findBacklog(state.listNotifications(), r.delivery.getDelivered())
 		r.failingSince = time.Time{}
 	} else if r.failingSince.IsZero() {
 		r.failingSince = startTime
@@ -203,6 +220,7 @@ func (r *runner) loadState(ctx context.Context, current *group) error {
 		return err
 	}
 	r.cursor = record.Cursor
+	r.delivery.advanceDelivered(state.getDelivered())
 	if err := r.publishState(ctx, current, state, true); err != nil {
 		return err
 	}

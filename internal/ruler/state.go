@@ -23,6 +23,8 @@ type groupState struct {
 	IsDeleted    bool `cbor:",omitempty"`
 	Rules        []ruleState
 	StaleMarkers []byte `cbor:",omitempty"` // A remote write request.
+	// Backlog has the time from which each destination can lack transitions, or zero if it lacks none.
+	Backlog deliveryTimes `cbor:",omitzero"`
 }
 
 // ruleState is the result of one rule. A rule that was removed stays until its resolved alerts have been sent.
@@ -33,7 +35,7 @@ type ruleState struct {
 	// With an Error, Samples and Alerts are those of the last success, and Samples are not stored again.
 	Error   string  `cbor:",omitempty"`
 	Samples []byte  `cbor:",omitempty"` // A remote write request.
-	Alerts  []alert `cbor:",omitempty"`
+	Alerts  []alert `cbor:",omitempty"` // By labels, and then by time. Only the last of equal labels can be unresolved.
 }
 
 func decodeState(record recordlog.Record) (*groupState, error) {
@@ -74,14 +76,11 @@ func (s *groupState) getSizeBytes() (sizeBytes int64) {
 }
 
 func (s *ruleState) getSizeBytes() int64 {
-	const alertOverheadBytes = 1 << 10
-	sizeBytes := len(s.Samples) + len(s.Alerts)*alertOverheadBytes
+	sizeBytes := int64(len(s.Samples))
 	for index := range s.Alerts {
-		for name, text := range s.Alerts[index].Annotations {
-			sizeBytes += len(name) + len(text)
-		}
+		sizeBytes += s.Alerts[index].getSizeBytes()
 	}
-	return int64(sizeBytes)
+	return sizeBytes
 }
 
 func encodeSamples(samples promql.Vector) ([]byte, error) {

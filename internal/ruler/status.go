@@ -61,8 +61,9 @@ func (s *Service) ListGroups(ctx context.Context, tenant string) ([]client.RuleG
 	if err != nil {
 		return nil, err
 	}
-	statuses, result := s.fetchStatuses(ctx, tenant, set), make([]client.RuleGroup, len(set.groups))
-	return result, admission.ForEach(ctx, len(result), readConcurrency, func(ctx context.Context, index int) error {
+	statuses, result := s.fetchStatuses(ctx, tenant, set.groups), make([]client.RuleGroup, len(set.groups))
+	result = append(result, set.describeInvalidFiles()...)
+	return result, admission.ForEach(ctx, len(set.groups), readConcurrency, func(ctx context.Context, index int) error {
 		current := set.groups[index]
 		status := statuses[current.key]
 		if status == nil {
@@ -79,11 +80,11 @@ func (s *Service) ListGroups(ctx context.Context, tenant string) ([]client.RuleG
 }
 
 // fetchStatuses returns, by key, the statuses that the owners of the groups provide.
-func (s *Service) fetchStatuses(ctx context.Context, tenant string, set *ruleSet) map[string]*groupStatus {
+func (s *Service) fetchStatuses(ctx context.Context, tenant string, groups []*group) map[string]*groupStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	nodes, keysByOwner := s.options.Control.State().ListNodes(), map[model.Peer][]string{}
-	for _, current := range set.groups {
+	for _, current := range groups {
 		owner := recordlog.ChooseOwner(nodes, current.placementKey)
 		keysByOwner[owner] = append(keysByOwner[owner], current.key)
 	}
@@ -103,6 +104,19 @@ func (s *Service) fetchStatuses(ctx context.Context, tenant string, set *ruleSet
 	}
 	calls.Wait()
 	return byKey
+}
+
+// describeInvalidFiles returns a group with one failing rule for each stored file that this node cannot parse.
+func (s *ruleSet) describeInvalidFiles() (groups []client.RuleGroup) {
+	for _, file := range s.files {
+		if file.err != nil {
+			groups = append(groups, client.RuleGroup{Name: file.Name, File: file.Name, Rules: []client.Rule{{
+				Type: "recording", Name: file.Name, Health: string(rules.HealthBad),
+				LastError: "its rules are not evaluated, and keep their alerts: " + file.err.Error(),
+			}}})
+		}
+	}
+	return groups
 }
 
 func (g *group) describe(status *groupStatus) client.RuleGroup {

@@ -45,7 +45,7 @@ func (s *Service) ExamineCondition(ctx context.Context, tenant, service, text st
 		found, err = e.measureCrossing(ctx, threshold, service)
 		result.Description += found.describe()
 	}
-	inputs := cmp.Or(s.getRuleSets()[tenant], &ruleSet{}).listInputs(rule)
+	inputs := s.getRuleSet(tenant).listInputs(rule)
 	switch {
 	case len(inputs) == 0:
 	case inputs[0].Signal == model.Logs:

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	commonmodel "github.com/prometheus/common/model"
@@ -23,6 +24,7 @@ var alertmanagerPath = flag.String("alertmanager", "", "an Alertmanager binary, 
 // pager records the alerts that reach a person: through a real Alertmanager's webhook, or else directly.
 type pager struct {
 	alertmanagerURL string
+	isUnavailable   atomic.Bool
 
 	mutex  sync.Mutex
 	alerts []commonmodel.Alert
@@ -30,8 +32,21 @@ type pager struct {
 
 // startPager makes a real Alertmanager call webhookURLs too.
 func startPager(t *testing.T, webhookURLs ...string) *pager {
+	p := startMockPager(t)
+	if *alertmanagerPath != "" {
+		p.alertmanagerURL = startAlertmanager(t, append(webhookURLs, p.alertmanagerURL+"/webhook"))
+	}
+	return p
+}
+
+// startMockPager records every notification that the store sends.
+func startMockPager(t *testing.T) *pager {
 	p, routes := &pager{}, http.NewServeMux()
-	record := func(_ http.ResponseWriter, request *http.Request) {
+	record := func(response http.ResponseWriter, request *http.Request) {
+		if p.isUnavailable.Load() {
+			response.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		var webhook struct{ Alerts []commonmodel.Alert }
 		var destination any = &webhook
 		if request.URL.Path != "/webhook" {
@@ -47,9 +62,7 @@ func startPager(t *testing.T, webhookURLs ...string) *pager {
 	routes.HandleFunc("POST /webhook", record)
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
-	if p.alertmanagerURL = server.URL; *alertmanagerPath != "" {
-		p.alertmanagerURL = startAlertmanager(t, append(webhookURLs, server.URL+"/webhook"))
-	}
+	p.alertmanagerURL = server.URL
 	return p
 }
 

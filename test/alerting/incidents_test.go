@@ -140,6 +140,15 @@ func TestRepeatedNotificationsShareOneIncidentAndReport(t *testing.T) {
 	}
 	expectText(t, receipts[0].Investigations[0].Summary, "bank-1")
 
+	for _, label := range [][2]string{{"severity", "none"}, {"severity", "Info"}, {"epochstore_tenant", "other"}} {
+		receipt, err := sendWebhook(t.Context(), store, map[string]any{
+			"labels": map[string]string{"alertname": "Heartbeat", label[0]: label[1]},
+		})
+		if requireSuccess(t, err); len(receipt.Incidents)+len(receipt.Investigations) > 0 {
+			t.Errorf("an alert with label=%v has incidents=%v, expected none", label, receipt.Incidents)
+		}
+	}
+
 	var storm []map[string]any
 	for index := range 2000 {
 		storm = append(storm, map[string]any{"labels": map[string]string{"alertname": "Down", "service": fmt.Sprint("service-", index)}})
