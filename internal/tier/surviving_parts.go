@@ -33,8 +33,9 @@ func (s *Store) listSurvivingParts(
 			return nil, err
 		}
 		for _, listedPart := range listedParts {
-			if entry.Level == catalog.FinalLevel { // A restore marks only the manifest file.
-				listedPart.Level = catalog.FinalLevel
+			// A restore marks only the manifest file, and its entries keep the epochs of the earlier cluster.
+			if entry.Level == catalog.FinalLevel {
+				listedPart.Level, listedPart.Visibility = catalog.FinalLevel, entry.Visibility
 			}
 			if isSelected(&listedPart) {
 				archivedParts = append(archivedParts, new(listedPart))

@@ -1,0 +1,14 @@
+# A retry of restored, archived rows was stored again
+
+Status: fixed
+
+**Found by** `TestErasureLeavesNoCopyAndChangesNoSnapshot`, before any release had the bug.
+
+**Symptom.** After a restore, the exact retry of a batch whose part was in a manifest file was no duplicate.
+
+**Cause.** The comparison with the stored rows skips parts of later epochs than the batch's key. The entries of a restored manifest file have the epochs of
+the earlier cluster, which are higher.
+
+**Fix.** They take the epochs of their manifest file, as they do when an erasure returns them to the catalog.
+
+**Test.** `TestErasureLeavesNoCopyAndChangesNoSnapshot`.
