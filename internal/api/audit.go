@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,9 +21,6 @@ import (
 
 // maxEncodedTextBytes of a form are at least audit.MaxTextBytes after decoding, so a truncated one counts as truncated.
 const maxEncodedTextBytes = 3 * audit.MaxTextBytes
-
-// maxUnsyncedResponseBytes is how much of a response can leave the node before its audit record is durable.
-const maxUnsyncedResponseBytes = 1 << 20
 
 // auditedRequest observes the body and the response of a request. Only the handler's goroutine uses it, except for
 // the atomic fields.
@@ -40,6 +38,7 @@ type auditedRequest struct {
 	snapshot                       atomic.Pointer[string]
 	responseBytes                  atomic.Int64
 	isStarted, isSynced, isAborted bool
+	isCompleted                    bool // The record of the whole response is appended.
 }
 
 // WithAuditedText returns a view of r whose administrative routes have their parameters, body and error message in the
@@ -81,7 +80,8 @@ func (r *Router) auditAccess(request *http.Request, principal auth.Principal, sc
 func (r *Router) serveAudited(
 	writer http.ResponseWriter, request *http.Request, principal auth.Principal, secret string, scope auth.Scope, serve Handler,
 ) (err error) {
-	if r.options.Audit == nil || scope != ScopeRead && scope != ScopeAdmin || request.URL.Path == "/metrics" {
+	isAudited := scope == ScopeRead || scope == ScopeAdmin || scope == ScopeIngest && request.Method != http.MethodPost
+	if r.options.Audit == nil || !isAudited || request.URL.Path == "/metrics" {
 		return serve(writer, request)
 	}
 	a := r.newAuditedRequest(request, principal, secret)
@@ -101,7 +101,11 @@ func (r *Router) serveAudited(
 		a.recordStart(scope == ScopeAdmin)
 	}
 	outcome := client.AuditAborted // Unless serve returns.
-	defer func() { a.appendRecord(outcome, err) }()
+	defer func() {
+		if !a.isCompleted || outcome != client.AuditCompleted {
+			a.appendRecord(outcome, err)
+		}
+	}()
 	if err = serve(a, request); !a.isAborted {
 		outcome = client.AuditCompleted
 	}
@@ -194,14 +198,18 @@ func (a *auditedRequest) WriteHeader(status int) {
 	a.ResponseWriter.WriteHeader(status)
 }
 
+// Write makes a record of the request durable before the first byte of the response leaves the node.
 func (a *auditedRequest) Write(data []byte) (int, error) {
 	a.record.Status = cmp.Or(a.record.Status, http.StatusOK)
-	isLarge := a.responseBytes.Load()+int64(len(data)) > maxUnsyncedResponseBytes
-	if isLarge || !a.isStarted && a.Header().Get("Content-Length") == "" { // A stream can take long.
-		a.recordStart(isLarge)
+	previousBytes := a.responseBytes.Load()
+	if !a.isSynced && a.Header().Get("Content-Length") == strconv.Itoa(len(data)) {
+		a.responseBytes.Store(int64(len(data)))
+		a.appendRecord(client.AuditCompleted, nil)
+		a.isStarted, a.isCompleted = true, true
 	}
+	a.recordStart(true)
 	byteCount, err := a.ResponseWriter.Write(data)
-	a.responseBytes.Add(int64(byteCount))
+	a.responseBytes.Store(previousBytes + int64(byteCount))
 	a.isAborted = a.isAborted || err != nil
 	return byteCount, err
 }

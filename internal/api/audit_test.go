@@ -41,7 +41,7 @@ func TestAbortedResponseIsAuditedBeforeAndAfter(t *testing.T) {
 		router.Handle("POST /export", ScopeRead, WriteError, func(writer http.ResponseWriter, request *http.Request) error {
 			_, _ = ReadBody(request)
 			writer.Header().Set(SnapshotHeader, "pinned")
-			_, _ = writer.Write(make([]byte, 2*maxUnsyncedResponseBytes))
+			_, _ = writer.Write(make([]byte, 100))
 			paths, _ := filepath.Glob(filepath.Join(directory, "*"))
 			content, _ := os.ReadFile(strings.Join(paths, ""))
 			if !strings.Contains(string(content), `"body":"all logs","snapshot":"pinned"`) {
@@ -54,8 +54,47 @@ func TestAbortedResponseIsAuditedBeforeAndAfter(t *testing.T) {
 			router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/export", strings.NewReader("all logs")))
 		}()
 		requireSuccess(t, log.Flush(t.Context()))
-		if len(stored) != 1 || stored[0].Outcome != client.AuditAborted || stored[0].ResponseBytes != 2*maxUnsyncedResponseBytes {
+		if len(stored) != 1 || stored[0].Outcome != client.AuditAborted || stored[0].ResponseBytes != 100 {
 			t.Errorf("stored=%+v, expected one aborted request with its bytes", stored)
+		}
+	})
+}
+
+func TestEveryReadIsInTheSpoolBeforeItsResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stored []client.AuditRecord
+		directory := t.TempDir()
+		log := audit.NewLog(audit.Options{
+			Directory: directory, MaxQueueBytes: 1 << 20, GetTime: time.Now, Logger: slog.Default(),
+			GetMasker: func(string) *redact.Masker { return nil },
+			Store: func(_ context.Context, records []client.AuditRecord) error {
+				stored = append(stored, records...)
+				return nil
+			},
+		})
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { log.Run(t.Context()) })
+		router := NewRouter(Options{Audit: log})
+		for _, route := range []struct {
+			method, path string
+			scope        auth.Scope
+			isAudited    bool
+		}{{"POST", "/query", ScopeRead, true}, {"GET", "/rules", ScopeIngest, true}, {"POST", "/logs", ScopeIngest, false}} {
+			router.Handle(route.method+" "+route.path, route.scope, WriteError,
+				func(writer http.ResponseWriter, _ *http.Request) error {
+					WriteEncodedJSON(writer, http.StatusOK, []byte("{}"))
+					paths, _ := filepath.Glob(filepath.Join(directory, "*"))
+					if content, _ := os.ReadFile(strings.Join(paths, "")); strings.Contains(string(content), route.path) != route.isAudited {
+						t.Errorf("route=%+v has spool=%s after its response", route, content)
+					}
+					return nil
+				})
+			router.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(route.method, route.path, nil))
+		}
+		requireSuccess(t, log.Flush(t.Context()))
+		if len(stored) != 2 || stored[1].Outcome != client.AuditCompleted || stored[1].ResponseBytes != 2 {
+			t.Errorf("stored=%+v, expected two completed reads with their bytes", stored)
 		}
 	})
 }

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A record is masked before it is queued, and leaves the queue and the spool only after the cluster has stored it.
 //   - A record can be stored more than once. Store.List returns one record for each ID.
-//   - No request fails because of the audit, or waits for it longer than syncTimeout.
+//   - No request fails because of the audit, and no call waits longer than syncTimeout.
 package audit
 
 import (
@@ -18,7 +18,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -51,18 +50,23 @@ type Log struct {
 	options                   Options
 	refusals, ingestRefusals  *rate.Limiter
 	spoolWakeup, senderWakeup chan struct{}
+	batchReady                chan struct{} // Ends the sender's wait for batchInterval.
 	senderSlot                chan struct{} // Admits one call of Flush.
 
-	mutex        sync.Mutex
-	queue        []client.AuditRecord
-	queueBytes   int64
-	storedCount  int             // Records that have left the queue. It is the number of queue[0].
-	syncWaiters  []chan struct{} // Closed once the spool has synced the queue.
-	refusedCount int64           // Refusals without a record, since the last summary.
-	droppedCount int64           // Records that did not fit the queue, since the last summary.
-	failure      error           // Of the last batch.
-	failingSince time.Time
-	spoolFailure error
+	mutex          sync.Mutex
+	queue          []client.AuditRecord
+	queueBytes     int64
+	storedCount    int           // Records that have left the queue. It is the number of queue[0].
+	nextSync       chan struct{} // Closed and replaced once the spool has synced the queue.
+	needsSync      bool
+	refusedCount   int64 // Refusals without a record, since the last summary.
+	droppedCount   int64 // Records that did not fit the queue, since the last summary.
+	failure        error // Of the last batch.
+	failingSince   time.Time
+	spoolFailure   error
+	spoolBusySince time.Time     // Zero while the spool waits for records.
+	batchSent      chan struct{} // Closed and replaced after each attempt to store a batch.
+	sendingSince   time.Time     // Zero between those attempts.
 }
 
 // NewLog returns an empty Log. Run adds the records of earlier processes.
@@ -71,6 +75,7 @@ func NewLog(options Options) *Log {
 		options:  options,
 		refusals: rate.NewLimiter(refusalsPerSecond, refusalBurst), ingestRefusals: rate.NewLimiter(refusalsPerSecond, refusalBurst),
 		spoolWakeup: make(chan struct{}, 1), senderWakeup: make(chan struct{}, 1), senderSlot: make(chan struct{}, 1),
+		batchReady: make(chan struct{}, 1), batchSent: make(chan struct{}), nextSync: make(chan struct{}),
 	}
 }
 
@@ -103,11 +108,11 @@ func (l *Log) AdmitRefusal(isIngest bool) bool {
 }
 
 // Append masks record, also secret in it, and queues it. A later record with the same ID supersedes a started one.
-// If the queue is full, the record goes to the node's log, without the text that an erasure could not reach there.
+// If the queue stays full, the record goes to the node's log, without the text that an erasure could not reach there.
 func (l *Log) Append(record client.AuditRecord, secret string) {
 	maskRecord(&record, secret, l.options.GetMasker(record.Tenant))
 	l.mutex.Lock()
-	isFull := l.queueBytes >= l.options.MaxQueueBytes
+	isFull := !l.waitForSpaceLocked()
 	if isFull {
 		l.droppedCount++
 	} else {
@@ -122,22 +127,48 @@ func (l *Log) Append(record client.AuditRecord, secret string) {
 	}
 }
 
+// waitForSpaceLocked reports whether the queue has space. While the cluster stores records, it releases the mutex and
+// waits for that until syncTimeout.
+func (l *Log) waitForSpaceLocked() bool {
+	for deadline := time.Now().Add(syncTimeout); l.queueBytes >= l.options.MaxQueueBytes; {
+		if l.failure != nil || isOverdue(l.sendingSince) || !time.Now().Before(deadline) {
+			return false
+		}
+		batchSent := l.batchSent
+		l.mutex.Unlock()
+		select {
+		case <-batchSent:
+		case <-time.After(time.Until(deadline)):
+		}
+		l.mutex.Lock()
+	}
+	return true
+}
+
+// isOverdue reports whether an operation has taken syncTimeout. startedAt is zero if there is none.
+func isOverdue(startedAt time.Time) bool {
+	return !startedAt.IsZero() && time.Since(startedAt) >= syncTimeout
+}
+
 func (l *Log) enqueueLocked(record client.AuditRecord) {
 	l.queue, l.queueBytes = append(l.queue, record), l.queueBytes+estimateRecordBytes(&record)
 	sendWakeup(l.spoolWakeup)
 	sendWakeup(l.senderWakeup)
+	if l.failure == nil && l.queueBytes >= min(maxBatchBytes, l.options.MaxQueueBytes/2) {
+		sendWakeup(l.batchReady)
+	}
 }
 
-// Sync waits until the appended records are durable on this node and the stored ones have left its disk, or for syncTimeout.
+// Sync waits until the appended records are durable on this node and the stored ones have left its disk, or for
+// syncTimeout. It does not wait for a disk that hangs.
 func (l *Log) Sync() {
-	const maxWaiterCount = 10_000 // Reached only while the disk hangs.
-	synced := make(chan struct{})
 	l.mutex.Lock()
-	if len(l.syncWaiters) < maxWaiterCount {
-		l.syncWaiters = append(l.syncWaiters, synced)
-	}
+	synced, isHung := l.nextSync, isOverdue(l.spoolBusySince)
+	l.needsSync = true
 	l.mutex.Unlock()
-	sendWakeup(l.spoolWakeup)
+	if sendWakeup(l.spoolWakeup); isHung {
+		return
+	}
 	select {
 	case <-synced:
 	case <-time.After(syncTimeout):
@@ -155,7 +186,13 @@ func (l *Log) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if admission.Sleep(ctx, batchInterval) == nil && l.Flush(ctx) != nil {
+		select {
+		case <-time.After(batchInterval):
+		case <-l.batchReady:
+		case <-ctx.Done():
+			return
+		}
+		if l.Flush(ctx) != nil {
 			l.Sync()
 			sendWakeup(l.senderWakeup)
 		}
@@ -182,8 +219,13 @@ func (l *Log) Flush(ctx context.Context) error {
 		for ; recordCount < len(records) && batchBytes < maxBatchBytes; recordCount++ {
 			batchBytes += estimateRecordBytes(&records[recordCount])
 		}
+		l.mutex.Lock()
+		l.sendingSince = time.Now()
+		l.mutex.Unlock()
 		err := l.options.Store(ctx, removeSuperseded(records[:recordCount]))
 		l.mutex.Lock()
+		close(l.batchSent)
+		l.sendingSince, l.batchSent = time.Time{}, make(chan struct{})
 		if l.failure == nil {
 			l.failingSince = time.Now()
 		}
@@ -216,13 +258,14 @@ func (l *Log) summarizeLocked(count *int64, reason string) {
 	}
 }
 
-// removeSuperseded returns the most complete of the records of each ID, in their order.
+// removeSuperseded returns the most complete of the records of each ID, in their order. A response is recorded
+// as completed before it is sent, so an abort supersedes that.
 func removeSuperseded(records []client.AuditRecord) []client.AuditRecord {
 	result, indexByID := make([]client.AuditRecord, 0, len(records)), make(map[string]int, len(records))
 	for _, record := range records {
 		if index, exists := indexByID[record.ID]; !exists {
 			indexByID[record.ID], result = len(result), append(result, record)
-		} else if record.Outcome != client.AuditStarted {
+		} else if record.Outcome != client.AuditStarted && result[index].Outcome != client.AuditAborted {
 			result[index] = record
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -131,6 +132,94 @@ func TestRecordsPastTheLimitsAreCounted(t *testing.T) {
 			t.Errorf("record_count=%d, logged_count=%d, omitted_count=%d, failure=%v", recordCount, loggedCount, omittedCount, n.GetFailure())
 		}
 	})
+}
+
+func TestBurstOnAHealthyClusterLosesNoRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 1000 // Ten times the queue.
+		n := startNode(t, t.TempDir(), false)
+		for range requestCount {
+			n.Append(n.NewRecord(), "")
+		}
+		if stored := n.advance(false); len(stored) != requestCount || n.nodeLog.Len() > 0 {
+			t.Errorf("stored_count=%d and log_bytes=%d, expected %d and 0", len(stored), n.nodeLog.Len(), requestCount)
+		}
+	})
+}
+
+func TestLongOutageLosesNoRecord(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 200 // Twice the queue.
+		n := startNode(t, t.TempDir(), true)
+		for range requestCount {
+			n.Append(n.NewRecord(), "")
+		}
+		if stored := n.advance(false); len(stored) != requestCount {
+			err = fmt.Errorf("stored_count=%d, expected %d", len(stored), requestCount)
+		}
+	})
+	knownbugtest.ExpectFailure(t, "audit_loses_records", err)
+}
+
+func TestDamagedSpoolAltersNoRecordAndStatesTheLoss(t *testing.T) {
+	for _, testCase := range []struct {
+		old, replacement string
+		omittedCount     int64
+	}{{"", "", 0}, {"payments-1", "paylents-1", 1}, {"\n", "\v", 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			directory := t.TempDir()
+			first := startNode(t, directory, true)
+			for index := range 3 {
+				first.Append(client.AuditRecord{ID: fmt.Sprint(index), Tenant: fmt.Sprint("payments-", index)}, "")
+			}
+			first.stop()
+			paths, _ := filepath.Glob(filepath.Join(directory, "*"))
+			content, _ := os.ReadFile(paths[0])
+			damaged := strings.Replace(string(content), testCase.old, testCase.replacement, 1)
+			if err := os.WriteFile(paths[0], []byte(damaged), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			var intactCount, omittedCount int64
+			for _, record := range startNode(t, directory, false).advance(false) {
+				if omittedCount += record.OmittedCount; record.Tenant == "payments-"+record.ID {
+					intactCount++
+				}
+			}
+			if omittedCount != testCase.omittedCount || intactCount+omittedCount != 3 {
+				t.Errorf("case=%+v has intact_count=%d and omitted_count=%d", testCase, intactCount, omittedCount)
+			}
+		})
+	}
+}
+
+func TestRecordsAreSpooledOnceTheDiskWorksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		blocker := filepath.Join(t.TempDir(), "node")
+		if err := os.WriteFile(blocker, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		first := startNode(t, filepath.Join(blocker, "audit"), true)
+		first.Append(first.NewRecord(), "")
+		first.Sync()
+		if err := os.Remove(blocker); err != nil {
+			t.Fatal(err)
+		}
+		first.advance(true)
+		first.stop()
+		if stored := startNode(t, filepath.Join(blocker, "audit"), false).advance(false); len(stored) != 1 {
+			t.Errorf("stored=%+v, expected the record whose first write has failed", stored)
+		}
+	})
+}
+
+func TestAbortSupersedesCompletionInEitherOrder(t *testing.T) {
+	completed, aborted := client.AuditRecord{Outcome: client.AuditCompleted}, client.AuditRecord{Outcome: client.AuditAborted}
+	for _, records := range [][]client.AuditRecord{{completed, aborted}, {aborted, completed}} {
+		if result := removeSuperseded(records); len(result) != 1 || result[0].Outcome != client.AuditAborted {
+			t.Errorf("result=%+v, expected the abort", result)
+		}
+	}
 }
 
 func TestTextIsMaskedWhereverItIsTruncated(t *testing.T) {

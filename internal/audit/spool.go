@@ -7,18 +7,22 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/fileutil"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// spoolFile holds queued records as JSON lines.
+// spoolFile holds queued records as JSON lines with checksums.
 type spoolFile struct {
-	path string
-	end  int // The file can be deleted once Log.storedCount has reached it.
+	path               string
+	end                int  // The file can be deleted once Log.storedCount has reached it.
+	isSynced, isLinked bool // Whether its content and its directory entry are durable.
 }
 
 // spool is the copy of the queue on disk. Only runSpool uses it, so a disk that hangs delays no other goroutine.
@@ -27,6 +31,9 @@ type spool struct {
 	files        []spoolFile
 	openFile     *os.File // The last of files, or nil.
 	writtenCount int      // The number of the first record that is in no file.
+	openBytes    int64    // The size of openFile.
+	writeFailure error    // Of the last write.
+	failedAt     time.Time
 }
 
 func (l *Log) runSpool(ctx context.Context) {
@@ -42,21 +49,26 @@ func (l *Log) runSpool(ctx context.Context) {
 			isStopping = true
 		}
 		l.mutex.Lock()
-		storedCount, waiters := l.storedCount, l.syncWaiters
-		s.writtenCount, l.syncWaiters = max(s.writtenCount, storedCount), nil
+		storedCount, needsSync, synced := l.storedCount, l.needsSync || isStopping, l.nextSync
+		s.writtenCount, l.spoolBusySince = max(s.writtenCount, storedCount), time.Now()
+		l.needsSync, l.nextSync = false, make(chan struct{})
 		records := l.queue[s.writtenCount-storedCount:]
 		l.mutex.Unlock()
 		var deletionErr error
 		if storedCount != previousStoredCount {
 			previousStoredCount, deletionErr = storedCount, s.deleteStoredFiles(storedCount)
 		}
-		err := s.writeRecords(records)
-		if err == nil && (len(waiters) > 0 || isStopping) {
+		err := s.writeFailure
+		if err == nil || isStopping || time.Since(s.failedAt) >= batchInterval { // Each attempt encodes all records.
+			err = s.writeRecords(records)
+		}
+		if err == nil && needsSync {
 			err = s.syncFiles()
 		}
-		for _, waiter := range waiters {
-			close(waiter)
-		}
+		l.mutex.Lock()
+		l.spoolBusySince = time.Time{}
+		l.mutex.Unlock()
+		close(synced)
 		if err = errors.Join(err, deletionErr); err != nil || len(records) > 0 {
 			l.setSpoolFailure(err)
 		}
@@ -77,20 +89,22 @@ func (l *Log) loadSpool(s *spool) error {
 	}
 	var records []client.AuditRecord
 	var paths []string
+	var damagedCount int64
 	for _, entry := range entries {
 		path := filepath.Join(s.directory, entry.Name())
 		content, readErr := os.ReadFile(path)
 		if readErr != nil {
-			err = errors.Join(err, readErr)
+			err, damagedCount = errors.Join(err, readErr), damagedCount+1
 			continue
 		}
 		paths = append(paths, path)
 		for line := range bytes.Lines(content) {
 			var record client.AuditRecord
-			if json.Unmarshal(line, &record) == nil && record.ID != "" {
+			if wire.UnmarshalCheckedJSON(line, &record) == nil && record.ID != "" {
 				records = append(records, record)
-			} else if bytes.HasSuffix(line, []byte("\n")) { // A crash can leave the last line incomplete.
-				err = fmt.Errorf("path=%s has a malformed line", path)
+			} else if !isTruncated(line) {
+				err = errors.Join(err, fmt.Errorf("path=%s has a damaged line", path))
+				damagedCount += int64(max(bytes.Count(line, []byte(`{"id":`)), 1)) // The damage can be a newline.
 			}
 		}
 	}
@@ -98,6 +112,7 @@ func (l *Log) loadSpool(s *spool) error {
 	for _, record := range removeSuperseded(records) {
 		l.enqueueLocked(record)
 	}
+	l.summarizeLocked(&damagedCount, "the node's spool was damaged; at least this many records are unreadable")
 	storedCount, queue := l.storedCount, l.queue
 	l.mutex.Unlock()
 	s.writtenCount = storedCount
@@ -106,10 +121,16 @@ func (l *Log) loadSpool(s *spool) error {
 	for _, path := range paths {
 		if copyErr != nil || os.Remove(path) != nil {
 			s.closeFile()
-			s.files = append(s.files, spoolFile{path, storedCount + len(queue)})
+			s.files = append(s.files, spoolFile{path: path, end: storedCount + len(queue)})
 		}
 	}
 	return err
+}
+
+// isTruncated reports whether line is the start of a record, as a crash leaves it. No response has waited for that.
+func isTruncated(line []byte) bool {
+	return !bytes.HasSuffix(line, []byte("\n")) &&
+		errors.Is(json.NewDecoder(bytes.NewReader(line)).Decode(new(any)), io.ErrUnexpectedEOF)
 }
 
 func ignoreAbsence(err error) error {
@@ -137,12 +158,12 @@ func (s *spool) deleteStoredFiles(storedCount int) error {
 	return nil
 }
 
-// writeRecords appends the records from number writtenCount on. After a failure they stay only in memory.
+// writeRecords appends the records from number writtenCount on. After a failure, the next call gets them again.
 func (s *spool) writeRecords(records []client.AuditRecord) (err error) {
+	defer func() { s.writeFailure, s.failedAt = err, time.Now() }()
 	if len(records) == 0 {
 		return nil
 	}
-	s.writtenCount += len(records)
 	if s.openFile == nil {
 		if err := os.MkdirAll(s.directory, 0o700); err != nil {
 			return err
@@ -151,29 +172,40 @@ func (s *spool) writeRecords(records []client.AuditRecord) (err error) {
 		if s.openFile, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 			return err
 		}
-		s.files = append(s.files, spoolFile{path: path})
+		s.files, s.openBytes = append(s.files, spoolFile{path: path}), 0
 	}
-	s.files[len(s.files)-1].end = s.writtenCount
-	var lines bytes.Buffer
-	encoder := json.NewEncoder(&lines)
-	encoder.SetEscapeHTML(false)
+	file := &s.files[len(s.files)-1]
+	file.end, file.isSynced = s.writtenCount+len(records), false
+	var lines []byte
 	for index := range records {
-		if err := encoder.Encode(&records[index]); err != nil {
+		line, err := wire.MarshalCheckedJSON(&records[index])
+		if err != nil {
 			return err
 		}
+		lines = append(append(lines, line...), '\n')
 	}
-	_, err = s.openFile.Write(lines.Bytes())
-	return err
+	// The next attempt overwrites an incomplete write with the same bytes.
+	if _, err := s.openFile.WriteAt(lines, s.openBytes); err != nil {
+		return err
+	}
+	s.writtenCount, s.openBytes = file.end, s.openBytes+int64(len(lines))
+	return nil
 }
 
 func (s *spool) syncFiles() error {
-	if len(s.files) == 0 {
-		return nil
-	}
-	for _, file := range s.files {
-		if err := fileutil.SyncDirectory(file.path); err != nil { // It syncs any file.
+	for index := range s.files {
+		file := &s.files[index]
+		if file.isSynced {
+			continue
+		}
+		err := fileutil.SyncDirectory(file.path) // It syncs any file.
+		if err == nil && !file.isLinked {
+			err = errors.Join(fileutil.SyncDirectory(s.directory), fileutil.SyncDirectory(filepath.Dir(s.directory)))
+		}
+		if err != nil {
 			return err
 		}
+		file.isSynced, file.isLinked = true, true
 	}
-	return errors.Join(fileutil.SyncDirectory(s.directory), fileutil.SyncDirectory(filepath.Dir(s.directory)))
+	return nil
 }
