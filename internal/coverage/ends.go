@@ -85,6 +85,9 @@ func (d declaration) applySuccessors(sessions []declaration) declaration {
 // findEnd returns the time by which a fact or a staleness marker has ended the instance, or zero, and the time until
 // which it is known to have run.
 func (i *instanceStatus) findEnd() (endTime, ranThrough int64) {
+	if markerTime := i.facts.targetEndTime; markerTime != 0 && i.newestTime <= markerTime+int64(shard.MaxTimelyDelay) {
+		return markerTime, 0 // The marker follows the samples of its own sender.
+	}
 	if i.host.hasEndedInstance(i) {
 		endTime, ranThrough = i.host.staleTime, i.host.scrapeTime
 	}

@@ -1,34 +1,68 @@
 package coverage
 
 import (
+	"cmp"
 	"iter"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/progress"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// factTimes has, by progress.FactKind, the time of the latest fact about one name, or zero.
-type factTimes [progress.FactKindCount]int64
+// nameFacts is the latest facts about one name.
+type nameFacts struct {
+	times        [progress.FactKindCount]int64 // Zero without a fact of that kind.
+	unlistingKey uint64                        // Of the name of the target that has stated progress.FactUnlisted.
+}
 
 // addFacts adds the facts of run to a view that no reader has yet.
 func (v *partitionView) addFacts(run progress.Run) {
 	for origin := range run.Origins() {
-		if fact, isFact := origin.GetFact(); isFact {
-			key := xxh3.Hash(fact.Name)
-			if times := v.facts.values[key]; fact.Time > times[fact.Kind] {
-				times[fact.Kind] = fact.Time
-				v.facts.set(key, times)
-			}
+		fact, isFact := origin.GetFact()
+		if !isFact {
+			continue
+		}
+		var targetKey uint64
+		if length := len(fact.Name) - progress.TargetHashBytes; fact.Kind == progress.FactUnlisted && length >= 0 {
+			fact.Name, targetKey = fact.Name[:length], xxh3.Hash(fact.Name[length:])
+		}
+		key := xxh3.Hash(fact.Name)
+		facts := v.facts.values[key]
+		if latestTime := facts.times[fact.Kind]; fact.Time > latestTime || fact.Time == latestTime && targetKey > facts.unlistingKey {
+			facts.times[fact.Kind], facts.unlistingKey = fact.Time, cmp.Or(targetKey, facts.unlistingKey)
+			v.facts.set(key, facts)
 		}
 	}
 }
 
+// getFactTimes returns the times of the facts about a name. An unlisted pod counts as observed to have ended once its
+// target has been scraped again without it.
+func (v *partitionView) getFactTimes(key uint64) [progress.FactKindCount]int64 {
+	facts := v.facts.values[key]
+	times := facts.times
+	if unlistedTime := times[progress.FactUnlisted]; unlistedTime > times[progress.FactObserved] &&
+		v.facts.values[facts.unlistingKey].times[progress.FactScraped] >= unlistedTime {
+		times[progress.FactObservedEnded] = max(times[progress.FactObservedEnded], unlistedTime)
+	}
+	return times
+}
+
+// findTargetEnd returns the time of the staleness marker of the target whose series alone describe member, or zero.
+func (v *partitionView) findTargetEnd(member *instanceStatus) int64 {
+	index := strings.LastIndexByte(member.name, '/')
+	if member.signals != 1<<model.Metrics || index < member.hostLength {
+		return 0
+	}
+	return v.facts.values[xxh3.HashString(member.name[index+1:])].times[progress.FactTargetEnded]
+}
+
 // instanceFacts is what the facts about all names of an instance state. Its times are Unix nanoseconds, or zero.
 type instanceFacts struct {
-	endTime int64 // The latest time by which it had ended.
+	endTime       int64 // The latest time by which it had ended.
+	targetEndTime int64 // See findTargetEnd. It ends the series, whether or not the instance runs on.
 	// ranThrough is the time until which it can have run: endTime if that is stated, or else the last observation before it.
 	ranThrough int64
 	// runningTime is the latest time at which one of its names ran, without a later end of that name.
@@ -98,8 +132,9 @@ func (v *partitionView) attachFacts(members []instanceStatus) {
 			continue
 		}
 		facts, runningKey := &member.facts, uint64(0)
+		facts.targetEndTime = v.findTargetEnd(member)
 		for key := range member.listNameHashes() {
-			times := v.facts.values[key]
+			times := v.getFactTimes(key)
 			endTime, observedTime := max(times[progress.FactEnded], times[progress.FactObservedEnded]), times[progress.FactObserved]
 			if endTime > facts.endTime {
 				facts.endTime, facts.ranThrough = endTime, times[progress.FactEnded]

@@ -28,6 +28,7 @@ func TestFactsDecideTheStateOfAStoppedInstance(t *testing.T) {
 	newProcess := func(process string, first, last int) sender {
 		return newRelayed("node", model.Traces, first, last).with(func(s *sender) { s.process = process })
 	}
+	unlisted := newFact("ledger-0"+"target-1", progress.FactUnlisted, 1905)
 	restarted, neighbor := newProcess("/payments/ledger-0/app/8", 1920, endOfTests), newProcess("/payments/ledger-1/app/7", 0, endOfTests)
 	for caseName, testCase := range map[string]struct {
 		facts    []progress.Fact
@@ -42,6 +43,12 @@ func TestFactsDecideTheStateOfAStoppedInstance(t *testing.T) {
 		"other names have ended": {
 			[]progress.Fact{newFact("ledger-0/init", ended, 1905), newFact("app", ended, 1905), newFact("ledger-1", ended, 1905)},
 			neighbor, "unaccounted",
+		},
+		"a scrape has lacked it":    {[]progress.Fact{unlisted, newFact("target-1", progress.FactScraped, 1905)}, neighbor, "ended"},
+		"that scrape has failed":    {[]progress.Fact{unlisted, newFact("target-1", progress.FactScraped, 1895)}, neighbor, "unaccounted"},
+		"another target is scraped": {[]progress.Fact{unlisted, newFact("target-2", progress.FactScraped, 2190)}, neighbor, "unaccounted"},
+		"the next scrape has it": {
+			[]progress.Fact{unlisted, newFact("target-1", progress.FactScraped, 2190), newFact("ledger-0", observed, 2190)}, neighbor, "lagging",
 		},
 		"it has later records":         {[]progress.Fact{newFact(name, ended, 1800)}, neighbor, "unaccounted"},
 		"it is stated to run":          {[]progress.Fact{newFact("ledger-0", running, 0)}, neighbor, "lagging"},
@@ -63,6 +70,38 @@ func TestFactsDecideTheStateOfAStoppedInstance(t *testing.T) {
 		}
 		if coverage.Complete != (testCase.expected == "ended") {
 			t.Errorf("%s: coverage=%+v, expected that of state=%s", caseName, coverage, testCase.expected)
+		}
+	}
+}
+
+func TestMarkerOfAnExporterEndsOnlyTheSeriesThatItHasDescribed(t *testing.T) {
+	newSeries := func(target string, signal model.Signal, first, last int) sender {
+		return newRelayed("pod", signal, first, last).with(func(s *sender) { s.process = "/shop/" + target })
+	}
+	for name, testCase := range map[string]struct {
+		stopped    sender
+		isComplete bool
+	}{
+		"its series":        {newSeries("old:80@east", model.Metrics, 0, 1900), true},
+		"another server's":  {newSeries("old:80@west", model.Metrics, 0, 1900), false},
+		"later ones":        {newSeries("old:80@east", model.Metrics, 0, 1950), false},
+		"logs of that name": {newSeries("old:80@east", model.Logs, 0, 1900).withInterval(1), false},
+	} {
+		cluster := newSenderCluster(t, []sender{testCase.stopped, newSeries("new:80@east", model.Metrics, 1910, endOfTests)})
+		cluster.insertFacts(newFact("pod", progress.FactObserved, 2190), newFact("old:80@east", progress.FactTargetEnded, 1905))
+		cluster.sealEpoch(getTime(2200))
+		if actual := cluster.readCoverage(testCase.stopped.signal, 1700, 2000); isCovered(actual) != testCase.isComplete {
+			t.Errorf("%s: coverage=%s, expected is_covered=%t", name, actual, testCase.isComplete)
+		}
+	}
+}
+
+func TestFirstRecordsOfASignalCanBeLate(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, endOfTests)})
+	cluster.sealEpoch(getTime(2040))
+	for end, expected := range map[int]string{2000: "not_yet_due", 1920: "estimated"} {
+		if actual := cluster.readCoverage(model.Traces, 1700, end); actual != expected {
+			t.Errorf("end=%d has coverage=%s, expected %s", end, actual, expected)
 		}
 	}
 }

@@ -111,7 +111,7 @@ func (c *epochClock) dependsOnHost(member *instanceStatus) bool {
 			return true
 		}
 	}
-	return member.facts.endTime != 0
+	return member.facts.endTime != 0 || member.facts.targetEndTime != 0
 }
 
 // applyHosts settles the state of each origin that its own records leave open.

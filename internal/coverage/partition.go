@@ -21,7 +21,7 @@ const (
 	// bytesPerInstance is the memory of an instance with three origins.
 	bytesPerInstance = 500
 	// bytesPerFactName is the memory of an entry of partitionView.facts.
-	bytesPerFactName = 48
+	bytesPerFactName = 80
 	// minChangeBytes is the least that the changes have for an instance.
 	minChangeBytes = 8
 	// partitionCacheDivisor gives the share of Options.CacheBytes that the views have.
@@ -56,7 +56,7 @@ type partitionView struct {
 	services []serviceView
 	indexes  sharedMap[string, int] // Into services, by name.
 	closures sharedMap[progress.Sender, progress.Tick]
-	facts    sharedMap[uint64, factTimes] // Of the whole tenant, by the hash of a name.
+	facts    sharedMap[uint64, nameFacts] // Of the whole tenant, by the hash of a name.
 
 	entryCount int // Of its services and instances.
 	// step is nil if the view has all services of the partition.

@@ -83,13 +83,17 @@ func (s *Service) GetReadCoverage(
 			err = wire.Unmarshal(responses[index], &partial)
 			result.Add(partial)
 		}
+		if result.ServiceCount < max(len(services), 1) { // The first records of a signal can be late.
+			firstRecordsTime := newClock(snapshot).Silence[signal].Time - int64(LatenessBound)
+			result.Add(ReadCoverage{CoveredThrough: firstRecordsTime, IsEstimated: true})
+		}
 		if lossTime := key.Loss.StartTime; lossTime != 0 {
 			result.Add(ReadCoverage{Status: StatusLost, CoveredThrough: lossTime})
 		}
 		if result.CoveredThrough < window.End {
 			result.Status = max(result.Status, StatusNotYetDue)
 		}
-		result.IsEstimated = result.IsEstimated || key.Loss.IsPossible || result.ServiceCount < max(len(services), 1)
+		result.IsEstimated = result.IsEstimated || key.Loss.IsPossible
 		const entryBytes = 128
 		return result, int64(entryBytes + len(key.tenant)), err
 	})

@@ -44,6 +44,7 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	// Redundant Prometheus servers share their origins, so that any of them can cover a window.
 	replicaDelivery, currentDelivery := delivery, &delivery
 	replicaDelivery.Instance, replicaDelivery.IsScraped = replicaInstance, false
+	var endedTargets []Fact
 	allRows := records.OriginRows()
 	if delivery.IsRemoteWrite {
 		allRows = records.SeriesRows()
@@ -64,6 +65,9 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			current = b.findResource(rows.Origin, rowsDelivery)
 		}
 		currentOrigin, currentDelivery = rows.Origin, rowsDelivery
+		if isUp && isStale && delivery.CollectsFacts {
+			endedTargets = append(endedTargets, newTargetEnd(rows.Origin, rows.Times[0], rowsDelivery))
+		}
 		for index, recordTime := range rows.Times {
 			if index > 0 && recordTime == rows.Times[index-1] { // The points of one collection have equal times.
 				continue
@@ -85,6 +89,9 @@ func Collect(records *block.Records, delivery Delivery) Run {
 			current.addRecord(recordTime, isStale, isSeriesMarker)
 		}
 	}
+	for _, fact := range endedTargets {
+		b.AddFact(fact, delivery.Tick)
+	}
 	if delivery.CollectsFacts {
 		b.addPodFacts(records, &delivery)
 	}
@@ -100,6 +107,15 @@ func isSameMemory(a, b []byte) bool {
 func canEndOrigin(origin, series []byte) bool {
 	descriptor, _, _ := block.ParseDescriptor(series)
 	return isUpSeries(descriptor.Name) || len(block.GetOriginIdentity(origin).Host) == 0
+}
+
+// newTargetEnd returns the fact of the staleness marker of an isUpSeries in origin.
+func newTargetEnd(origin []byte, markerTime int64, delivery *Delivery) Fact {
+	name := bytes.Clone(block.ParseIdentity(block.GetOriginResource(origin)).InstanceID)
+	if delivery.IsScraped && len(name) > 0 {
+		name = append(append(name, '@'), delivery.Instance...)
+	}
+	return Fact{Name: name, Kind: FactTargetEnded, Time: min(markerTime, delivery.MaxTime)}
 }
 
 // findResource is findProgress for an encoded block.Origin.

@@ -13,8 +13,19 @@ const (
 	FactObserved
 	// FactObservedEnded is FactEnded from a scrape. Scrapes repeat it, so only a FactObserved tells how long the instance ran.
 	FactObservedEnded
+	// FactUnlisted states that a scrape lacked the pod, which has been deleted unless that scrape has failed. The name is
+	// followed by the TargetHashBytes of the scraped target.
+	FactUnlisted
+	// FactScraped states that a scrape has listed pods. The name is the TargetHashBytes of its target.
+	FactScraped
+	// FactTargetEnded is the staleness marker of a target, whose series can describe the instances of any service. The name
+	// is the last part of theirs.
+	FactTargetEnded
 	FactKindCount
 )
+
+// TargetHashBytes is the size of the hash of a target's resource in Fact.Name.
+const TargetHashBytes = 8
 
 // MaxFactNameBytes bounds Fact.Name.
 const MaxFactNameBytes = maxInstanceBytes

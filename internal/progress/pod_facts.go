@@ -2,6 +2,7 @@ package progress
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -18,7 +19,8 @@ type scrapeKey struct {
 }
 
 // addPodFacts adds the facts that the points of kube-state-metrics in records state. A failed scrape ends all series of its
-// target, so a staleness marker ends a pod only if records has a sample about a pod from the same scrape.
+// target, so a staleness marker ends a pod at once only if records has a sample about a pod from the same scrape. Prometheus
+// divides a large scrape among requests, whose facts the reader joins.
 func (b *Builder) addPodFacts(records *block.Records, delivery *Delivery) {
 	if !bytes.Contains(records.Data, []byte(semconv.PodMetricPrefix)) {
 		return
@@ -57,7 +59,14 @@ func (b *Builder) addPodFacts(records *block.Records, delivery *Delivery) {
 		b.AddFact(fact, delivery.Tick)
 	}
 	for scrape := range isSuccessful {
-		for _, fact := range unlistedPods[scrape] {
+		name := binary.LittleEndian.AppendUint64(nil, scrape.resourceHash)
+		b.AddFact(Fact{Name: name, Kind: FactScraped, Time: min(scrape.time, delivery.MaxTime)}, delivery.Tick)
+	}
+	for scrape, facts := range unlistedPods {
+		for _, fact := range facts {
+			if !isSuccessful[scrape] {
+				fact.Kind, fact.Name = FactUnlisted, binary.LittleEndian.AppendUint64(slices.Clone(fact.Name), scrape.resourceHash)
+			}
 			b.AddFact(fact, delivery.Tick)
 		}
 	}

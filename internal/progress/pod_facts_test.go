@@ -24,6 +24,9 @@ func TestKubeStateMetricsStateFacts(t *testing.T) {
 	}
 	const phase, terminated = "kube_pod_status_phase", "kube_pod_container_status_terminated"
 	marker := newSample(phase, math.Float64frombits(otlp.StaleNaN), "pod=a", "phase=Running")
+	kindNames := [...]string{
+		FactObserved: "observed", FactObservedEnded: "ended", FactUnlisted: "unlisted", FactScraped: "scraped", FactTargetEnded: "removed",
+	}
 	for name, testCase := range map[string]struct {
 		series   []prompb.TimeSeries
 		expected string
@@ -31,14 +34,15 @@ func TestKubeStateMetricsStateFacts(t *testing.T) {
 		"phases": {[]prompb.TimeSeries{
 			newSample(phase, 1, "pod=a", "phase=Running"), newSample(phase, 0, "pod=a", "phase=Failed"),
 			newSample(phase, 1, "pod=b", "phase=Succeeded"), newSample(phase, 1, "pod=c", "phase=Pending"),
-		}, "a:observed b:ended"},
+		}, ":scraped a:observed b:ended"},
 		"containers without honor_labels": {[]prompb.TimeSeries{
 			newSample(terminated, 1, "pod=exporter", "container=exporter", "exported_pod=a", "exported_container=app"),
 			newSample(terminated, 0, "pod=b", "container=app"),
-		}, "a/app:ended"},
-		"a deleted pod":           {[]prompb.TimeSeries{marker, newSample("kube_pod_info", 1, "pod=b")}, "a:ended"},
-		"a failed scrape":         {[]prompb.TimeSeries{marker, newSample("up", 0)}, ""},
-		"another target's scrape": {[]prompb.TimeSeries{marker, newSample("kube_pod_info", 1, "pod=b", "instance=other")}, ""},
+		}, ":scraped a/app:ended"},
+		"a deleted pod":           {[]prompb.TimeSeries{marker, newSample("kube_pod_info", 1, "pod=b")}, ":scraped a:ended"},
+		"a failed scrape":         {[]prompb.TimeSeries{marker, newSample("up", 0)}, "a:unlisted"},
+		"another target's scrape": {[]prompb.TimeSeries{marker, newSample("kube_pod_info", 1, "pod=b", "instance=other")}, ":scraped a:unlisted"},
+		"a removed target":        {[]prompb.TimeSeries{newSample("up", math.Float64frombits(otlp.StaleNaN), "instance=a:80")}, "a:80:removed"},
 	} {
 		body, err := (&prompb.WriteRequest{Timeseries: testCase.series}).Marshal()
 		if err != nil {
@@ -50,9 +54,12 @@ func TestKubeStateMetricsStateFacts(t *testing.T) {
 		}
 		for collectsFacts, expected := range map[bool]string{false: "", true: testCase.expected} {
 			var facts []string
-			for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime, CollectsFacts: collectsFacts}).Origins() {
+			for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime, IsRemoteWrite: true, CollectsFacts: collectsFacts}).Origins() {
 				if fact, isFact := origin.GetFact(); isFact && fact.Time == testStartTime {
-					facts = append(facts, fmt.Sprintf("%s:%s", fact.Name, [...]string{FactObserved: "observed", FactObservedEnded: "ended"}[fact.Kind]))
+					if fact.Kind == FactUnlisted || fact.Kind == FactScraped {
+						fact.Name = fact.Name[:len(fact.Name)-TargetHashBytes]
+					}
+					facts = append(facts, fmt.Sprintf("%s:%s", fact.Name, kindNames[fact.Kind]))
 				}
 			}
 			if slices.Sort(facts); strings.Join(facts, " ") != expected {
