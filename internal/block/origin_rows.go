@@ -21,7 +21,7 @@ func (r *Records) getBytes(value int64) []byte { return r.Data[value>>32 : uint3
 // FieldFlags.
 func (r *Records) OriginRows() iter.Seq[OriginRows] { return r.iterateRows(false) }
 
-// SeriesRows is OriginRows for metrics, with one series in each element.
+// SeriesRows is OriginRows for metrics, with one series in each element. It omits the rows that are no points.
 func (r *Records) SeriesRows() iter.Seq[OriginRows] { return r.iterateRows(true) }
 
 func (r *Records) iterateRows(isBySeries bool) iter.Seq[OriginRows] {
@@ -35,8 +35,23 @@ func (r *Records) iterateRows(isBySeries bool) iter.Seq[OriginRows] {
 			}
 			return len(rows.Times) == 0 || yield(rows)
 		}
+		isPoint := true // Of the current row, so far.
+		skipRowBefore := func(endRow uint32) bool {
+			canContinue := yieldRows(endRow-1, nil)
+			firstRow = endRow
+			return canContinue
+		}
 		for _, current := range r.cells {
-			switch field := Field(current.column >> typeBits); {
+			field := Field(current.column >> typeBits)
+			if isBySeries && field == FieldOrigin {
+				if !isPoint && !skipRowBefore(current.row) {
+					return
+				}
+				isPoint = false
+			} else if !isPoint && int(field) < len(fieldNames) {
+				isPoint = MarksPoint(fieldNames[field], current.value)
+			}
+			switch {
 			case field == FieldOrigin && current.value != origin:
 				if !yieldRows(current.row, nil) {
 					return
@@ -53,7 +68,11 @@ func (r *Records) iterateRows(isBySeries bool) iter.Seq[OriginRows] {
 				}
 			}
 		}
-		yieldRows(uint32(len(r.Times)), nil)
+		if isPoint {
+			yieldRows(uint32(len(r.Times)), nil)
+		} else {
+			skipRowBefore(uint32(len(r.Times)))
+		}
 	}
 }
 

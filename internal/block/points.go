@@ -5,6 +5,38 @@ import (
 	"math"
 )
 
+// PointColumns lists the columns for which MarksPoint can hold.
+var PointColumns = []string{ColumnValue, ColumnCount, ColumnFlags}
+
+// MarksPoint reports whether a row of metrics is a point because it has bits in column. Every point has a value or a
+// count, or is a staleness marker. The other rows carry only an exemplar or metadata of remote write. They are stored
+// and listed, but are no sample of their series and no activity of their origin.
+func MarksPoint(column string, bits int64) bool {
+	return column == ColumnValue || column == ColumnCount || column == ColumnFlags && bits&FlagNoRecordedValue != 0
+}
+
+// PointFinder tells the points of a block of metrics from its other rows. See MarksPoint.
+type PointFinder struct{ columns []Column }
+
+// NewPointFinder takes a block with PointColumns.
+func NewPointFinder(source *Block) (finder PointFinder) {
+	for _, name := range PointColumns {
+		finder.columns = append(finder.columns, source.FindColumns(name)...)
+	}
+	return finder
+}
+
+// IsPoint reports whether row is a point.
+func (f PointFinder) IsPoint(row int) bool {
+	for index := range f.columns {
+		column := &f.columns[index]
+		if valueIndex, exists := column.FindValueIndex(row); exists && MarksPoint(column.Name, column.Ints[valueIndex]) {
+			return true
+		}
+	}
+	return false
+}
+
 // Point is one row of a Records of metrics. Its slices alias the Records.
 type Point struct {
 	Origin, Series []byte // Encoded.

@@ -36,8 +36,9 @@ const (
 	maskedSetSuffix        = "\x00masked"
 
 	// A report is a length-prefixed tenant and then little-endian series hashes. A fetch returns only the hashes.
-	seriesReportMethod = "ingest.series.report"
-	seriesFetchMethod  = "ingest.series.fetch"
+	// The suffix is the version of hashSeries, because a set with two kinds of hash would count each series twice.
+	seriesReportMethod = "ingest.series.report.v2"
+	seriesFetchMethod  = "ingest.series.fetch.v2"
 )
 
 // seriesLimiter bounds the active series of the tenants that have a limit. Every node has a replica of each such
@@ -175,12 +176,13 @@ func (l *seriesLimiter) activate(
 ) (refusedRows []uint32) {
 	report := wire.AppendBytes(nil, setName)
 	emptyReportSize := len(report)
+	finder, flags := block.NewPointFinder(points), points.FindColumn(block.ColumnFlags, block.Int)
 	l.update(setName, func(set *seriesSet, now time.Duration) {
 		for row := range rows {
 			switch reportedAt, isActive := set.reportedAt[hashes[row]]; {
 			case !isActive && len(set.reportedAt) >= limit:
 				refusedRows = append(refusedRows, row)
-			case !isActive && !hasSample(points, int(row)): // Its histogram has another hash, and counts itself.
+			case !isActive && (!finder.IsPoint(int(row)) || flags.GetRowInt(int(row))&block.FlagNoRecordedValue != 0):
 			case !isActive || now-reportedAt >= seriesRefreshInterval:
 				set.reportedAt[hashes[row]], report = now, binary.LittleEndian.AppendUint64(report, hashes[row])
 			}
@@ -197,32 +199,26 @@ func hasMask(points *block.Block, row int) bool {
 		redact.ContainsMask(points.FindColumn(block.ColumnOrigin, block.Bytes).GetBytes(row))
 }
 
-// hasSample is false for a staleness marker, and for a row of remote write with only an exemplar.
-func hasSample(points *block.Block, row int) bool {
-	flags, _ := points.FindValue(block.ColumnFlags, row)
-	_, hasValue := points.FindValue(block.ColumnValue, row)
-	descriptor, _, _ := block.ParseDescriptor(points.FindColumn(block.ColumnSeries, block.Bytes).GetBytes(row))
-	return flags.Int&block.FlagNoRecordedValue == 0 &&
-		(hasValue || descriptor.Kind != block.Gauge && descriptor.Kind != block.Sum)
-}
-
-// hashSeries returns a hash of the resource, scope and series of each row. It omits the source, which varies between
-// the batches of a relay.
+// hashSeries returns a hash of the resource, scope and series of each row.
 func hashSeries(points *block.Block) []uint64 {
 	origins := points.FindColumn(block.ColumnOrigin, block.Bytes)
 	series := points.FindColumn(block.ColumnSeries, block.Bytes)
 	originHashes := make([]uint64, origins.Dictionary.Len())
 	for code := range originHashes {
-		origin := block.ParseOrigin(origins.Dictionary.Get(uint32(code)))
-		originHashes[code] = xxh3.HashSeed(origin.Scope, xxh3.Hash(origin.Resource))
+		originHashes[code] = block.HashStreamOrigin(origins.Dictionary.Get(uint32(code)))
 	}
 	hashes := make([]uint64, points.RowCount)
 	for row := range hashes {
 		if row > 0 && series.Codes[row] == series.Codes[row-1] && origins.Codes[row] == origins.Codes[row-1] {
 			hashes[row] = hashes[row-1] // One long series can have millions of samples.
-		} else {
-			hashes[row] = xxh3.HashSeed(series.GetBytes(row), originHashes[origins.Codes[row]])
+			continue
 		}
+		identity, seed := series.GetBytes(row), originHashes[origins.Codes[row]]
+		// The other fields of such a descriptor vary between the samples, exemplars and staleness markers of one series.
+		if descriptor, _, attributes := block.ParseDescriptor(identity); descriptor.RemoteWrite {
+			identity, seed = attributes, xxh3.HashSeed(descriptor.Name, seed)
+		}
+		hashes[row] = xxh3.HashSeed(identity, seed)
 	}
 	return hashes
 }

@@ -111,8 +111,10 @@ func TestExemplarOrStalenessMarkerOfAHistogramIsNoFurtherSeries(t *testing.T) {
 		{Histograms: []prompb.Histogram{{Timestamp: 2}}},
 		{Histograms: []prompb.Histogram{{Timestamp: 2}}},
 		{Histograms: []prompb.Histogram{{Timestamp: 2}}},
+		{Exemplars: []prompb.Exemplar{{Timestamp: 3}}}, // The tenant is at its limit, but these series are active.
+		{Samples: []prompb.Sample{{Timestamp: 3, Value: math.Float64frombits(otlp.StaleNaN)}}},
 	}}
-	for index, name := range "ababc" {
+	for index, name := range "ababcab" {
 		request.Timeseries[index].Labels = []prompb.Label{{Name: "__name__", Value: string(name)}}
 	}
 	payload, _ := request.Marshal()
@@ -125,6 +127,27 @@ func TestExemplarOrStalenessMarkerOfAHistogramIsNoFurtherSeries(t *testing.T) {
 		func() (_, _ *block.Block) { return points, points })
 	if !slices.Equal(refusedRows, []uint32{4}) {
 		t.Errorf("refused_rows=%v of row_count=%d, expected only the third histogram", refusedRows, points.RowCount)
+	}
+}
+
+func TestOrderOfResourceAttributesMakesNoSeriesNew(t *testing.T) {
+	limiter := newSeriesLimiter(func(string) int { return 1 }, func([]byte) {}, func(string) []byte { return nil })
+	var rows []blocktest.Row
+	for _, pairs := range [][]string{{"a=1", "b=2"}, {"b=2", "a=1"}, {"a=2", "b=1"}} {
+		var resource, scope []byte
+		for _, pair := range pairs {
+			key, value, _ := strings.Cut(pair, "=")
+			resource = block.AppendKeyValue(resource, 1, key, block.NewString(value))
+			scope = block.AppendKeyValue(scope, 3, key, block.NewString(value))
+		}
+		origin := block.AppendOriginScope(block.AppendOriginResource(nil, "", resource, nil), scope, nil)
+		rows = append(rows, blocktest.Row{"origin": origin, "name": "requests", "value": 1})
+	}
+	points := blocktest.Build("tenant", model.Metrics, rows...)
+	refusedRows, _ := limiter.admit(model.StreamKey{Tenant: "tenant", Signal: model.Metrics},
+		func() (_, _ *block.Block) { return points, points })
+	if !slices.Equal(refusedRows, []uint32{2}) {
+		t.Errorf("refused_rows=%v, expected only the resource with other values", refusedRows)
 	}
 }
 

@@ -93,7 +93,7 @@ func chooseCountField(source *scan.Shape) CountField {
 		})
 	}
 	switch {
-	case source.SelectsRecordedPoints: // The counts of metrics include the rows that only carry an exemplar.
+	case source.SelectsRecordedPoints: // The counts of metrics include the points of redundant servers.
 		return 0
 	case usesOnly(kernel.FieldService):
 		return CountByStatus

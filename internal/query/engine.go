@@ -89,7 +89,11 @@ func NewEngine(options Options) *Engine {
 		options.Registerer.MustRegister(retries, scannedRows)
 		e.registerCacheMetrics(options.Registerer)
 	}
-	e.RegisterSelector(replicaSelectorName, compileReplicaSelector)
+	for _, name := range []string{replicaSelectorName, orderedReplicaSelectorName} {
+		e.RegisterSelector(name, func(argument []byte) (Selector, error) {
+			return compileReplicaSelector(argument, name == replicaSelectorName)
+		})
+	}
 	options.Transport.Handle(dispatch.TaskMethod, e.executor.HandleTask)
 	return e
 }

@@ -25,7 +25,9 @@ import (
 // Most aggregates select no such series, so a first attempt does without the selection, and fails if it needs one.
 
 const (
-	replicaSelectorName = "replica_times.v1"
+	replicaSelectorName = "replica_times.v2"
+	// orderedReplicaSelectorName is for epochs before model.Version060. See scan.ReplicaSelection.IgnoresOrder.
+	orderedReplicaSelectorName = "replica_times.v1"
 	// replicaMarginNanos exceeds a scrape interval, so that adjacent ranges agree on the points at their bound.
 	replicaMarginNanos = int64(6 * time.Minute)
 )
@@ -87,8 +89,12 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 			}
 		}
 	}
+	selectorName := replicaSelectorName
+	if c.epoch.ClusterVersion < model.Version060 {
+		selectorName = orderedReplicaSelectorName
+	}
 	request := ScanRequest{
-		Signal: model.Metrics, Selector: replicaSelectorName, SelectorArgument: wire.Marshal(names),
+		Signal: model.Metrics, Selector: selectorName, SelectorArgument: wire.Marshal(names),
 		Times: AddReplicaMargin(times),
 	}
 	if len(c.program.Services) > 0 {
@@ -96,7 +102,7 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 	}
 	// The result is cached under a program without the other filters and the grouping, which do not affect it.
 	program, err := c.engine.compileShape(scan.Shape{
-		Signal: model.Metrics, SelectorArgument: wire.Marshal([]any{replicaSelectorName, names, c.program.Services}),
+		Signal: model.Metrics, SelectorArgument: wire.Marshal([]any{selectorName, names, c.program.Services}),
 	})
 	if err != nil {
 		return nil, err
@@ -121,31 +127,37 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 				return err
 			})
 		}
+		if selection != nil {
+			selection.IgnoresOrder = selectorName == replicaSelectorName
+		}
 		const decodedSizeFactor = 4
 		return selection, decodedSizeFactor * int64(len(wire.Marshal(selection))), err
 	})
 }
 
 // compileReplicaSelector selects the series with a replica label. Its argument is metric names, or none for all.
-func compileReplicaSelector(argument []byte) (Selector, error) {
+func compileReplicaSelector(argument []byte, ignoresOrder bool) (Selector, error) {
 	var names []string
 	err := wire.Unmarshal(argument, &names)
 	return Selector{Runs: &RunSelector{
 		GetDetail: func(series []byte) part.Detail {
 			if len(names) > 0 && !slices.Contains(names, string(block.GetSeriesName(series))) ||
-				scan.IdentifyReplicaSeries(nil, series).Replica == "" {
+				scan.IdentifyReplicaSeries(nil, series, ignoresOrder).Replica == "" {
 				return part.DetailNone
 			}
 			return part.DetailSeries
 		},
-		SelectsSeries: true, FilterRuns: func(context.Context, *block.RunTable) {}, Reduce: encodeReplicaTimes,
-		ListColumns: func([]byte) ([]string, bool) { return kernel.PointColumns, true },
+		SelectsSeries: true, FilterRuns: func(context.Context, *block.RunTable) {},
+		Reduce: func(table *block.RunTable, points *block.Block) []byte {
+			return encodeReplicaTimes(table, points, ignoresOrder)
+		},
+		ListColumns: func([]byte) ([]string, bool) { return block.PointColumns, true },
 	}}, err
 }
 
 // encodeReplicaTimes returns for each run its scan.ReplicaSeries and, as bytes, the differences between the times of
 // its recorded points. They are empty if they repeat those of the previous run.
-func encodeReplicaTimes(table *block.RunTable, points *block.Block) (partial []byte) {
+func encodeReplicaTimes(table *block.RunTable, points *block.Block, ignoresOrder bool) (partial []byte) {
 	evaluator, isRecorded := kernel.AcquireEvaluator(), make([]bool, points.RowCount)
 	defer evaluator.Release()
 	flags := points.FindColumn(block.ColumnFlags, block.Int)
@@ -164,7 +176,7 @@ func encodeReplicaTimes(table *block.RunTable, points *block.Block) (partial []b
 		if len(encodedTimes) == 0 {
 			continue
 		}
-		key := scan.IdentifyReplicaSeries(table.Resources.Get(run.Resource), table.Series.Get(run.Series))
+		key := scan.IdentifyReplicaSeries(table.Resources.Get(run.Resource), table.Series.Get(run.Series), ignoresOrder)
 		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, key.SharedHash), key.Replica)
 		if bytes.Equal(encodedTimes, previousTimes) {
 			partial = wire.AppendBytes(partial, "")

@@ -54,3 +54,25 @@ func TestAggregatesCountReplicasOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicasCountOnceInAnyOrderOfResourceAttributes(t *testing.T) {
+	var rows []blocktest.Row
+	for index := range 40 {
+		keys, replica := []string{"service.name", "team", "tier"}, index%2
+		var resource []byte
+		for position := range keys {
+			resource = block.AppendKeyValue(resource, 1, keys[(position+replica)%len(keys)], block.NewString("db"))
+		}
+		if replica == 1 || index < 10 || index >= 20 { // The other server fills a gap of the preferred one.
+			rows = append(rows, blocktest.Row{
+				"origin": block.AppendOriginScope(block.AppendOriginResource(nil, "", resource, nil), nil, nil),
+				"time":   (1 + index/2*15 + replica) * 1e9, "name": "m", "value": 1, "attr.__replica__": replica,
+			})
+		}
+	}
+	engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Metrics, rows...)})
+	result, err := executeJSON(t, engine, `{"signal":"metrics","aggregates":[{"op":"count"}]}`)
+	if err != nil || result.Rows[0].Values[0] != 20 {
+		t.Errorf("result=%+v err=%v, expected count=20", result, err)
+	}
+}

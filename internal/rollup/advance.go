@@ -55,8 +55,11 @@ func (f *follower) advanceGroup(ctx context.Context, group []*replica, previous 
 	}
 	var mutex sync.Mutex
 	fetchPartials := func(ctx context.Context, node model.Peer, ranges []epochRange) error {
-		request := wire.Marshal(partialsRequest{listEntries(ranges), record.Partitions})
-		compressedData, err := f.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, request)
+		request := partialsRequest{Ranges: listEntries(ranges), Partitions: record.Partitions}
+		for _, next := range ranges {
+			request.NormalizesPoints = append(request.NormalizesPoints, positions[next.epochIndex].NormalizesPoints)
+		}
+		compressedData, err := f.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, wire.Marshal(request))
 		if err != nil {
 			return err
 		}
@@ -168,6 +171,7 @@ func (f *follower) applyPartials(tools *workspace, r *replica, positions []*posi
 	var pieces []summary.Piece
 	for epochIndex, next := range positions {
 		var delta *segment.Segment
+		r.forgetRenamedStreams(next)
 		gaps := r.discardMaskedRows(erasures, next)
 		hasRows := len(remaining) > 0 && remaining[0].epochIndex == epochIndex
 		for len(remaining) > 0 && remaining[0].epochIndex == epochIndex {

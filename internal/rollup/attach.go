@@ -166,6 +166,7 @@ func (f *follower) attachReplicas(ctx context.Context, replicas []*replica) erro
 	erasures := state.ListRowChanges(previous.Epoch, next.Epoch)
 	for _, r := range replicas {
 		r.counters.raiseHorizons(horizons[r.partition])
+		r.forgetRenamedStreams(next)
 		r.attachedEpoch.Store(uint64(next.Epoch))
 		r.addEpoch(next, nil, slices.Concat(r.discardRows(discardedTimes), r.discardMaskedRows(erasures, next), gaps[r.partition]))
 		r.setCurrent(true)

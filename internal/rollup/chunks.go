@@ -46,10 +46,10 @@ func (c chunkCache) clear() {
 
 type chunkKey struct {
 	scope
-	tenant        string
-	tables        summary.Tables
-	grid          summary.Grid
-	mergesServers bool
+	tenant string
+	tables summary.Tables
+	grid   summary.Grid
+	rules  pointRules
 }
 
 // chunkKeyBytes approximates the memory of the copies of a chunkKey in a cache.
@@ -201,7 +201,7 @@ func (r *summaryRead) loadChunkSet(
 	ctx context.Context, tools *workspace, selectedScope scope, gridIndex int,
 ) (*chunkSet, error) {
 	store, snapshot, times := r.pieces.store, r.pieces.snapshot, r.request.Grids[gridIndex].GetTimes()
-	key := chunkKey{selectedScope, snapshot.Tenant, r.request.Tables, r.chunkGrids[gridIndex], mergesServers(snapshot.Epoch)}
+	key := chunkKey{selectedScope, snapshot.Tenant, r.request.Tables, r.chunkGrids[gridIndex], getRules(snapshot.Epoch)}
 	if key.grid.StartNanos < r.retainedFromNanos {
 		return nil, nil
 	}

@@ -93,6 +93,15 @@ func (c *counterState) forgetPointsBefore(key serviceKey, endNanos int64) {
 	}
 }
 
+// forgetAllPoints is forgetPointsBefore for all services and times.
+func (c *counterState) forgetAllPoints() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, service := range c.services {
+		service.HorizonNanos = max(service.HorizonNanos, service.endNanos)
+	}
+}
+
 // raiseHorizons states that each tenant can have unseen points before its element of horizons.
 func (c *counterState) raiseHorizons(horizons map[string]int64) {
 	c.mutex.Lock()

@@ -87,6 +87,9 @@ func (d *download) fillReplica(ctx context.Context, r *replica, entry catalog.Ro
 		return nil
 	}
 	state := &source.Replicas[index]
+	if current, _ := r.getPosition(); state.Position.NormalizesPoints != current.NormalizesPoints {
+		return nil
+	}
 	later, err := d.laterRows.findAfter(ctx, d.replicaSet, &state.Position)
 	if err != nil {
 		return err
@@ -197,6 +200,9 @@ var errReplicaMoved = errors.New("a replica does not know the changes since the 
 func (r *replica) addDownloadedCells(result *downloadedCells, later *laterRows) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if result.source.Position.NormalizesPoints != r.position.NormalizesPoints {
+		return errReplicaMoved
+	}
 	knownAfter := max(r.firstEpoch, model.EpochNumber(r.attachedEpoch.Load()))
 	if !r.isCurrent || r.position.Epoch < result.source.Position.Epoch || later.throughEpoch < knownAfter {
 		return errReplicaMoved

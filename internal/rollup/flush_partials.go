@@ -16,13 +16,13 @@ import (
 // much to read for one epoch as for all. It is therefore summarized for all of them at once; otherwise a replica that
 // has fallen behind the memtables would advance more slowly than the epochs.
 func (s *summarizer) listFlushPartials(
-	ctx context.Context, flush *catalog.Part, entries model.LogRange,
+	ctx context.Context, flush *catalog.Part, entries model.LogRange, rules summary.Tables,
 ) ([]*logPartials, error) {
 	bounds := []uint64{max(entries.After, flush.Log.After), min(entries.Through, flush.Log.Through)}
 	build := func(ctx context.Context) (*dividedPartials, int64, error) {
-		return s.buildFlushPartials(ctx, flush, s.listCuts(flush.Log, bounds))
+		return s.buildFlushPartials(ctx, flush, s.listCuts(flush.Log, bounds), rules)
 	}
-	epochPartials, err := s.logPartials.GetOrCompute(ctx, partialsKey{flush.Log, true}, build)
+	epochPartials, err := s.logPartials.GetOrCompute(ctx, partialsKey{flush.Log, true, rules}, build)
 	if err == nil &&
 		(!slices.Contains(epochPartials.cuts, bounds[0]) || !slices.Contains(epochPartials.cuts, bounds[1])) {
 		epochPartials, _, err = build(ctx)
@@ -45,7 +45,7 @@ func (s *summarizer) listCuts(entries model.LogRange, bounds []uint64) []uint64 
 }
 
 func (s *summarizer) buildFlushPartials(
-	ctx context.Context, flush *catalog.Part, cuts []uint64,
+	ctx context.Context, flush *catalog.Part, cuts []uint64, rules summary.Tables,
 ) (_ *dividedPartials, sizeBytes int64, _ error) {
 	reader, err := s.parts.OpenPart(ctx, flush)
 	if err != nil {
@@ -67,7 +67,7 @@ func (s *summarizer) buildFlushPartials(
 		for index := 0; index < len(partials) && err == nil; index++ {
 			if rows := rowsByRange[index]; len(rows) > 0 {
 				var builtPartials []tenantPartial
-				builtPartials, err = s.appendPartials(ctx, nil, source.Take(rows), 0, len(rows))
+				builtPartials, err = s.appendPartials(ctx, nil, source.Take(rows), 0, len(rows), rules)
 				mutex.Lock()
 				partials[index] = append(partials[index], builtPartials...)
 				mutex.Unlock()

@@ -42,6 +42,8 @@ const (
 type partialsRequest struct {
 	Ranges     []model.LogRange `cbor:"1,keyasint"`
 	Partitions []Partition      `cbor:"2,keyasint"` // Ascending.
+	// NormalizesPoints has, by range, that of its epoch. Release 0.5.0 omits it.
+	NormalizesPoints []bool `cbor:"3,keyasint,omitempty"`
 }
 
 // logPartials is the encoded partials of a log range, sorted by partition.
@@ -62,6 +64,7 @@ type dividedPartials struct {
 type partialsKey struct {
 	entries model.LogRange
 	isFlush bool
+	rules   summary.Tables // A result of selectPointRules.
 }
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -75,7 +78,8 @@ func (s *summarizer) handlePartials(ctx context.Context, _ model.Peer, encodedRe
 	results := make([][]*logPartials, len(request.Ranges))
 	err = admission.ForEach(ctx, len(results), admission.GetSlotCount(ctx),
 		func(ctx context.Context, index int) (err error) {
-			results[index], err = s.getLogPartials(ctx, request.Ranges[index])
+			rules := selectPointRules(index < len(request.NormalizesPoints) && request.NormalizesPoints[index])
+			results[index], err = s.getLogPartials(ctx, request.Ranges[index], rules)
 			return err
 		})
 	if err != nil {
@@ -103,7 +107,9 @@ func (s *summarizer) handlePartials(ctx context.Context, _ model.Peer, encodedRe
 }
 
 // getLogPartials summarizes entries once for the replicas on all nodes.
-func (s *summarizer) getLogPartials(ctx context.Context, entries model.LogRange) (partials []*logPartials, _ error) {
+func (s *summarizer) getLogPartials(
+	ctx context.Context, entries model.LogRange, rules summary.Tables,
+) (partials []*logPartials, _ error) {
 	// Every replica, and so every investigation, waits for each leader's partials. They therefore share its processors with
 	// the batches as a tenant of their own, instead of getting what those leave.
 	suspension := admission.Suspend(ctx)
@@ -112,16 +118,16 @@ func (s *summarizer) getLogPartials(ctx context.Context, entries model.LogRange)
 	defer request.Finish()
 	readMemtable := func(entries model.LogRange) error {
 		build := func(ctx context.Context) (*dividedPartials, int64, error) {
-			return s.buildMemtablePartials(ctx, entries)
+			return s.buildMemtablePartials(ctx, entries, rules)
 		}
-		builtPartials, err := s.logPartials.GetOrCompute(ctx, partialsKey{entries: entries}, build)
+		builtPartials, err := s.logPartials.GetOrCompute(ctx, partialsKey{entries: entries, rules: rules}, build)
 		if err == nil {
 			partials = append(partials, builtPartials.partials...)
 		}
 		return err
 	}
 	err := s.readLogRange(ctx, entries, readMemtable, func(flush *catalog.Part, entries model.LogRange) error {
-		flushedPartials, err := s.listFlushPartials(ctx, flush, entries)
+		flushedPartials, err := s.listFlushPartials(ctx, flush, entries, rules)
 		partials = append(partials, flushedPartials...)
 		return err
 	})
@@ -141,7 +147,8 @@ func (s *summarizer) summarizeLedShards(ctx context.Context) error {
 				entries := model.LogRange{
 					Shard: ledShard.ID, After: previous.Cuts.GetIndex(ledShard.ID), Through: epoch.Cuts.GetIndex(ledShard.ID),
 				}
-				_, _ = s.getLogPartials(ctx, entries) // The request of a replica reports an error.
+				// The request of a replica reports an error.
+				_, _ = s.getLogPartials(ctx, entries, selectPointRules(normalizesPoints(epoch)))
 			}
 			epoch = previous
 		}
@@ -149,11 +156,13 @@ func (s *summarizer) summarizeLedShards(ctx context.Context) error {
 	return nil
 }
 
-func (s *summarizer) buildMemtablePartials(ctx context.Context, entries model.LogRange) (*dividedPartials, int64, error) {
+func (s *summarizer) buildMemtablePartials(
+	ctx context.Context, entries model.LogRange, rules summary.Tables,
+) (*dividedPartials, int64, error) {
 	var partials []tenantPartial
 	err := s.visitMemtableRows(ctx, entries, func(source *block.Block, firstRow, endRow int) error {
 		return admission.Run(ctx, func(ctx context.Context) (err error) {
-			partials, err = s.appendPartials(ctx, partials, source, firstRow, endRow)
+			partials, err = s.appendPartials(ctx, partials, source, firstRow, endRow, rules)
 			return err
 		})
 	})
@@ -165,12 +174,12 @@ func (s *summarizer) buildMemtablePartials(ctx context.Context, entries model.Lo
 }
 
 func (s *summarizer) appendPartials(
-	ctx context.Context, partials []tenantPartial, source *block.Block, firstRow, endRow int,
+	ctx context.Context, partials []tenantPartial, source *block.Block, firstRow, endRow int, rules summary.Tables,
 ) (_ []tenantPartial, err error) {
 	if isInternalTenant(source.Tenant) {
 		return partials, nil
 	}
-	tables := addLogLevels(storedTables, s.catalog.State().GetNewestEpoch())
+	tables := addLogLevels(storedTables|rules, s.catalog.State().GetNewestEpoch())
 	for ; firstRow < endRow && err == nil; firstRow += maxBuildRows {
 		for _, partial := range summary.Build(source, firstRow, min(firstRow+maxBuildRows, endRow), tables) {
 			partition := GetPartition(source.Tenant, partial.Service)

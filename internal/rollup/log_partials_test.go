@@ -32,6 +32,6 @@ func TestSaturatedIngestDoesNotStarvePartials(t *testing.T) {
 		<-started
 	}
 	flushContext, _ := controller.Start(ctx, admission.Flush, "")
-	_, err := c.stores[0].getLogPartials(flushContext, model.LogRange{Through: uint64(len(c.logs[0]))})
+	_, err := c.stores[0].getLogPartials(flushContext, model.LogRange{Through: uint64(len(c.logs[0]))}, 0)
 	c.requireSuccess(err)
 }

@@ -60,6 +60,7 @@ func NewMemoryReader(queries *query.Engine) *Reader {
 func newReader(queries *query.Engine, cacheBytes int64) *Reader {
 	queries.RegisterSelector(selectorName, compileSelector)
 	queries.RegisterSelector(redundantServicesSelector, compileRedundantServicesSelector)
+	queries.RegisterSelector(ruleInputsSelector, compileRuleInputsSelector)
 	return &Reader{queries: queries, scans: cache.New[scanKey, map[string][]summary.Piece](cacheBytes)}
 }
 

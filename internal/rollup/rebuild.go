@@ -132,8 +132,8 @@ func (b *rebuilder) rebuildCells(ctx context.Context, j *rebuildJob, times model
 		return nil
 	}
 	// A snapshot of an earlier cluster version must not see cells that follow the present rule.
-	changesRule := j.layers&segment.GetLayers(summary.HealthMetrics) != 0 &&
-		mergesServers(epoch) != mergesServers(b.options.Catalog.State().GetOldestEpoch())
+	changesRule := j.layers&segment.GetLayers(pointTables) != 0 &&
+		getRules(epoch) != getRules(b.options.Catalog.State().GetOldestEpoch())
 	for _, r := range replicas {
 		if changesRule {
 			r.markChanged(j.tenant, segment.TimeSet{times})

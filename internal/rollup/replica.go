@@ -22,10 +22,15 @@ type position struct {
 	ImportCount   int               `cbor:"4,keyasint"`           // An import adds rows that no log has.
 	RecoveryEpoch model.EpochNumber `cbor:"5,keyasint,omitempty"` // See catalog.Epoch.
 	MergesServers bool              `cbor:"6,keyasint,omitempty"` // See mergesServers.
+
+	NormalizesPoints bool `cbor:"7,keyasint,omitempty"` // See normalizesPoints.
 }
 
 func newPosition(epoch *catalog.Epoch, importCount int) *position {
-	return &position{epoch.Number, epoch.LeaseTime, epoch.Cuts, importCount, epoch.RecoveryEpoch, mergesServers(epoch)}
+	return &position{
+		epoch.Number, epoch.LeaseTime, epoch.Cuts, importCount, epoch.RecoveryEpoch, mergesServers(epoch),
+		normalizesPoints(epoch),
+	}
 }
 
 // canReach reports whether next is at most maxLag newer than p, and adds only rows that the logs have had.
@@ -167,7 +172,8 @@ func (r *replica) listViews(tenant string, epoch model.EpochNumber, references *
 func (r *replica) addEpoch(next *position, delta *segment.Segment, gaps []*segment.Region) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isUpgrade := next.MergesServers && !r.position.MergesServers
+	isUpgrade := next.MergesServers && !r.position.MergesServers ||
+		next.NormalizesPoints && !r.position.NormalizesPoints
 	if isUpgrade {
 		r.markAllUncheckedLocked()
 	}

@@ -1,27 +1,23 @@
 package rollup
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
-	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// Epochs before model.Version050 count each of several redundant Prometheus servers, and later ones count them once.
-// A cell does not tell whether it has such a series, so at the first later epoch all cells of summary.HealthMetrics
-// become unchecked. Before a read uses one, the series indexes of its time name the services with such a series, and
-// their cells become gaps. No other service is rebuilt.
+// Two cluster versions change how points are summarized: see mergesServers and normalizesPoints. A cell does not tell
+// whether a change affects it, so at the first epoch of such a version all cells of pointTables become unchecked. Before
+// a read uses one, listAffectedServices names the affected services of its time, and their cells become gaps. No other
+// service is rebuilt.
 
-const redundantServicesSelector = "rollup.redundant_services.v1"
+// pointTables is the stored tables to which points contribute.
+const pointTables = summary.Activity | summary.Instances | summary.HealthMetrics
 
 // uncheckedTimes has, by tenant, the times of the unchecked cells. It is immutable.
 type uncheckedTimes map[string]segment.TimeSet
@@ -39,7 +35,7 @@ func (u uncheckedTimes) withTimes(tenant string, times segment.TimeSet) unchecke
 // listGaps returns the unchecked cells.
 func (u uncheckedTimes) listGaps() (gaps []*segment.Region) {
 	for tenant, times := range u {
-		gaps = append(gaps, newGap(tenant, segment.AllServices, summary.HealthMetrics, times))
+		gaps = append(gaps, newGap(tenant, segment.AllServices, pointTables, times))
 	}
 	return gaps
 }
@@ -47,6 +43,33 @@ func (u uncheckedTimes) listGaps() (gaps []*segment.Region) {
 // mergesServers reports whether redundant Prometheus servers count once under epoch, which is nil without a cluster.
 func mergesServers(epoch *catalog.Epoch) bool {
 	return epoch == nil || epoch.ClusterVersion >= model.Version050
+}
+
+// normalizesPoints reports whether the rules of summary.WithSentPoints have ended under epoch, which can be nil.
+func normalizesPoints(epoch *catalog.Epoch) bool {
+	return epoch == nil || epoch.ClusterVersion >= model.Version060
+}
+
+// pointRules is equal for the epochs under which equal points have equal cells.
+type pointRules struct{ mergesServers, normalizesPoints bool }
+
+func getRules(epoch *catalog.Epoch) pointRules {
+	return pointRules{mergesServers(epoch), normalizesPoints(epoch)}
+}
+
+// selectPointRules returns the flag of summary.Build for a result of normalizesPoints.
+func selectPointRules(isNormalized bool) summary.Tables {
+	if isNormalized {
+		return 0
+	}
+	return summary.WithSentPoints
+}
+
+// forgetRenamedStreams precedes the points of next. With normalizesPoints, each stream gets another ID.
+func (r *replica) forgetRenamedStreams(next *position) {
+	if current, _ := r.getPosition(); current.NormalizesPoints != next.NormalizesPoints {
+		r.counters.forgetAllPoints()
+	}
 }
 
 // markAllUncheckedLocked includes the gaps, which a running rebuild fills by the earlier rule.
@@ -89,11 +112,15 @@ func (r *replica) forgetUncheckedLocked(state *catalog.State) {
 func (r *replica) getUnchecked() uncheckedTimes { return *r.unchecked.Load() }
 
 // finishCheck turns the unchecked cells of services in times into gaps, and accepts those of the other services.
-func (r *replica) finishCheck(tenant string, times model.TimeRange, services []string) {
+func (r *replica) finishCheck(snapshot catalog.Snapshot, times model.TimeRange, services affectedServices) {
 	r.advanceMutex.Lock()
 	defer r.advanceMutex.Unlock()
+	tenant := snapshot.Tenant
+	if !r.canCheckUnder(snapshot.Epoch) {
+		return
+	}
 	if r.getUnchecked()[tenant].Overlaps(times) {
-		for _, service := range services {
+		for service := range services {
 			r.counters.forgetPointsBefore(serviceKey{tenant, service}, times.End)
 		}
 	}
@@ -104,11 +131,17 @@ func (r *replica) finishCheck(tenant string, times model.TimeRange, services []s
 	if len(checked) == 0 {
 		return
 	}
-	for _, service := range services {
+	for service, tables := range services {
 		r.views = slices.Delete(r.views, 0, len(r.views)-1)
-		r.addGapsLocked(newGap(tenant, service, summary.HealthMetrics, checked))
+		r.addGapsLocked(newGap(tenant, service, tables, checked))
 	}
 	r.unchecked.Store(new(unchecked.withTimes(tenant, unchecked[tenant].Subtract(checked))))
+}
+
+// canCheckUnder is false for an epoch with other rules than r, whose check would miss affected services.
+func (r *replica) canCheckUnder(epoch *catalog.Epoch) bool {
+	current, _ := r.getPosition()
+	return current.NormalizesPoints == normalizesPoints(epoch)
 }
 
 // listUncheckedGaps returns the cells of partition that the read may not use until checkCells has checked them.
@@ -125,7 +158,8 @@ func (p *pieceRead) listUncheckedGaps(partition Partition) []*segment.Region {
 // findUncheckedTimes returns the times in which the read would use unchecked cells of this node.
 func (p *pieceRead) findUncheckedTimes(scopes []scope) (unchecked segment.TimeSet) {
 	for _, selectedScope := range scopes {
-		if r := p.store.replicas[selectedScope.Partition].Load(); r != nil && len(r.getUnchecked()) > 0 {
+		r := p.store.replicas[selectedScope.Partition].Load()
+		if r != nil && len(r.getUnchecked()) > 0 && r.canCheckUnder(p.snapshot.Epoch) {
 			unchecked = unchecked.Union(r.getUnchecked()[p.snapshot.Tenant])
 		}
 	}
@@ -134,7 +168,7 @@ func (p *pieceRead) findUncheckedTimes(scopes []scope) (unchecked segment.TimeSe
 	}
 	var ranges []model.TimeRange
 	for _, cells := range p.ranges {
-		if cells.Layers&segment.GetLayers(summary.HealthMetrics) != 0 {
+		if cells.Layers&segment.GetLayers(pointTables) != 0 {
 			ranges = append(ranges, cells.Times)
 		}
 	}
@@ -150,59 +184,24 @@ func (p *pieceRead) checkCells(ctx context.Context, scopes []scope) error {
 		return err
 	}
 	defer p.store.checkTurn.Release("", 1)
-	for _, times := range p.findUncheckedTimes(scopes) {
-		services, err := p.listRedundantServices(ctx, times)
-		if err != nil {
-			return err
-		}
-		for _, r := range p.store.listReplicas() {
-			r.finishCheck(p.snapshot.Tenant, times, services[r.partition])
+	for _, remaining := range p.findUncheckedTimes(scopes) {
+		for !remaining.IsEmpty() { // A day bounds the memory of a check, and the work that a timeout discards.
+			times := model.TimeRange{Start: remaining.Start, End: min(remaining.End, remaining.Start+dayNanos)}
+			services, err := p.listAffectedServices(ctx, times)
+			if err != nil {
+				return err
+			}
+			for _, r := range p.store.listReplicas() {
+				r.finishCheck(p.snapshot, times, services[r.partition])
+			}
+			remaining.Start = times.End
 		}
 	}
 	return nil
 }
 
-// acceptsUnchecked is true for a rebuild, whose result stays unchecked.
+// acceptsUnchecked is true for a rebuild, whose result stays unchecked, and for a read that uses no point.
 func (p *pieceRead) acceptsUnchecked() bool {
-	return p.isRebuild || p.copiesUnchecked || !mergesServers(p.snapshot.Epoch)
-}
-
-// listRedundantServices returns the services whose cells in times can depend on a series with a replica label.
-func (p *pieceRead) listRedundantServices(ctx context.Context, times model.TimeRange) (map[Partition][]string, error) {
-	times.Start = max(times.Start, summary.ValidTimes.Start) - summary.MaxDependencyNanos
-	services := map[Partition][]string{}
-	request := query.ScanRequest{Signal: model.Metrics, Times: times, Selector: redundantServicesSelector}
-	return services, p.queries.ScanReduced(ctx, p.snapshot, request, func(partial []byte) error {
-		reader := wire.NewReader(partial)
-		for len(reader.Remaining()) > 0 {
-			service := reader.ReadString()
-			if partition := GetPartition(p.snapshot.Tenant, service); !slices.Contains(services[partition], service) {
-				services[partition] = append(services[partition], service)
-			}
-		}
-		return reader.Err()
-	})
-}
-
-func compileRedundantServicesSelector([]byte) (query.Selector, error) {
-	return query.Selector{Runs: &query.RunSelector{
-		GetDetail: func(series []byte) part.Detail {
-			if block.HasReplicaLabel(series) {
-				return part.DetailSeries
-			}
-			return part.DetailNone
-		},
-		FilterRuns:  func(context.Context, *block.RunTable) {},
-		ListColumns: func([]byte) ([]string, bool) { return []string{block.ColumnOrigin}, true },
-		Reduce: func(table *block.RunTable, points *block.Block) (partial []byte) {
-			var previous []byte
-			for _, run := range table.Runs { // The service of a row is not always that of its resource.
-				origin := points.FindColumn(block.ColumnOrigin, block.Bytes).GetBytes(int(run.FirstRow))
-				if service := block.GetOriginService(origin); !bytes.Equal(service, previous) {
-					partial, previous = wire.AppendBytes(partial, service), service
-				}
-			}
-			return partial
-		},
-	}}, nil
+	return p.isRebuild || p.copiesUnchecked || !mergesServers(p.snapshot.Epoch) ||
+		p.omittedSignals.contains(model.Metrics)
 }

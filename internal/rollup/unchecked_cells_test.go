@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -88,5 +91,98 @@ func TestUpgradeCountsAPairOnceFromTheFirstNewEpoch(t *testing.T) {
 			c.verifyStoredReads()
 			c.verifyPairCount(oldSnapshot, 2*scrapeCount)
 		})
+	}
+}
+
+// appendCounterRows appends a point of two counters that rise by 1 a second. That of "api" is followed by a row with
+// only an exemplar, and that of "db" has its resource attributes in an order that depends on index.
+func (c *testCluster) appendCounterRows(index int, offset time.Duration) {
+	timeNanos, value := c.nowNanos+int64(offset), 100_000+offset.Seconds()
+	var resource []byte
+	keys := []string{"service.name", "team", "tier"}
+	for position := range keys {
+		resource = block.AppendKeyValue(resource, 1, keys[(position+index)%len(keys)], block.NewString("db"))
+	}
+	origin := block.AppendOriginScope(block.AppendOriginResource(nil, "", resource, nil), nil, nil)
+	rows := []blocktest.Row{
+		{"service": "api", "time": timeNanos, "value": value},
+		{"service": "api", "time": timeNanos + 1e9, "extra": []byte("exemplar")},
+		{"origin": origin, "time": timeNanos, "value": value},
+		{"service": findColocatedService(testTenants[0], "db"), "time": timeNanos, "value": value},
+	}
+	for _, row := range rows {
+		row["name"], row["remote_write"] = "errors_total", true
+	}
+	c.appendBatch(0, blocktest.Build(testTenants[0], model.Metrics, append(rows, blocktest.Row{
+		"time": timeNanos, "name": otlp.MetadataSeriesName, "remote_write": true,
+	})...))
+	c.sealEpoch()
+}
+
+func TestUpgradeCorrectsCountersWithExemplarsOrReorderedResources(t *testing.T) {
+	plainService := findColocatedService(testTenants[0], "db")
+	for _, restarts := range []bool{false, true} {
+		c := newTestClusterAtVersion(t, 2, model.Version050)
+		readTotals := func(snapshot catalog.Snapshot, service string) (increase float64, pointCount int64) {
+			times := model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos + summary.HourNanos}
+			request := Request{
+				Services: []string{service}, Grids: summary.Grids{summary.NewGrid(times, summary.MinuteNanos)},
+				Tables: pointTables,
+			}
+			for _, store := range c.stores {
+				c.verifyRead(store, snapshot, request)
+			}
+			summaries, err := c.stores[0].Read(t.Context(), snapshot, request)
+			c.requireSuccess(err)
+			for _, decoded := range summaries {
+				for index, cell := range decoded.Activity {
+					for _, metric := range decoded.HealthMetrics {
+						increase += metric.Cells[index].GetSum()
+					}
+					pointCount += cell.PointCount
+				}
+			}
+			return increase, pointCount
+		}
+		for index := range 6 {
+			if c.appendCounterRows(index, time.Duration(index-40)*time.Minute); index == 2 {
+				c.flushAndMerge()
+			}
+		}
+		c.appendCounterRows(0, -2*time.Minute)
+		c.completeAll()
+		oldSnapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.state.GetNewestEpoch()}
+		oldIncrease, _ := readTotals(oldSnapshot, "api")
+
+		c.applyCommand(catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
+		c.sealEpoch()
+		if restarts {
+			c.completeAll()
+			c.restartAll()
+			c.runOnAll((*Store).updateReplicas)
+		}
+		readTotals(oldSnapshot, "api") // It must not count as the check.
+		c.appendCounterRows(1, -time.Minute)
+		c.completeAll()
+		for range 2 {
+			snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.state.GetNewestEpoch()}
+			for _, service := range []string{"api", "db", plainService} {
+				if increase, pointCount := readTotals(snapshot, service); increase != 360 || pointCount != 8 {
+					t.Errorf("service=%s has increase=%v and point_count=%d, expected 360 and 8", service, increase, pointCount)
+				}
+			}
+			if _, pointCount := readTotals(snapshot, block.UnknownService); pointCount != 0 {
+				t.Errorf("metadata counts as point_count=%d, expected 0", pointCount)
+			}
+			for _, gap := range c.stores[0].replicas[GetPartition(testTenants[0], "db")].Load().getNewestView().gaps {
+				if gap.Service == plainService {
+					t.Errorf("service=%q has a gap, although no rule affects it", gap.Service)
+				}
+			}
+			c.completeAll()
+		}
+		if increase, _ := readTotals(oldSnapshot, "api"); increase != oldIncrease {
+			t.Errorf("the old snapshot has increase=%v, expected %v as before", increase, oldIncrease)
+		}
 	}
 }

@@ -143,20 +143,15 @@ func (e *Evaluator) matchVector(fieldValues vector, matchValue func(*block.Value
 	return rowMatches
 }
 
-// PointColumns lists the columns that FilterPoints reads.
-var PointColumns = []string{block.ColumnValue, block.ColumnCount, block.ColumnFlags}
-
-// FilterPoints removes the rows of metrics that only carry an exemplar or metadata of remote write. Every point has a
-// value or a count, or is a staleness marker.
+// FilterPoints removes the rows of metrics that are no points. It reads block.PointColumns.
 func (e *Evaluator) FilterPoints(source *block.Block, rows []uint32) []uint32 {
 	e.matches = resizeAndClear(e.matches, len(rows))
-	for _, name := range PointColumns {
+	for _, name := range block.PointColumns {
 		columns := source.FindColumns(name)
 		for index := range columns {
 			positions, valueIndexes := e.locate(&columns[index], rows)
 			for match, position := range positions {
-				e.matches[position] = e.matches[position] || name != block.ColumnFlags ||
-					columns[index].Ints[valueIndexes[match]]&block.FlagNoRecordedValue != 0
+				e.matches[position] = e.matches[position] || block.MarksPoint(name, columns[index].Ints[valueIndexes[match]])
 			}
 		}
 	}

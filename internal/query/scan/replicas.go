@@ -18,6 +18,8 @@ type ReplicaSelection struct {
 	// Exceptions overrides that. For a ReplicaSeries.Hash, it has the index in Gaps of the selected times.
 	Exceptions map[uint64]int
 	Gaps       [][]model.TimeRange
+	// IgnoresOrder identifies a resource whatever the order of its attributes. It needs model.Version060.
+	IgnoresOrder bool `cbor:",omitempty"`
 }
 
 // ReplicaSeries identifies one replica's copy of a series.
@@ -36,11 +38,14 @@ var replicaSeriesCache = block.NewParseCache(16<<20, func(encodedSeries []byte) 
 })
 
 // IdentifyReplicaSeries takes an OTLP Resource message and an encoded block.Series.
-func IdentifyReplicaSeries(resource, encodedSeries []byte) ReplicaSeries {
-	return replicaSeriesCache.Get(encodedSeries).withResource(resource)
+func IdentifyReplicaSeries(resource, encodedSeries []byte, ignoresOrder bool) ReplicaSeries {
+	return replicaSeriesCache.Get(encodedSeries).withResource(resource, ignoresOrder)
 }
 
-func (s ReplicaSeries) withResource(resource []byte) ReplicaSeries {
+func (s ReplicaSeries) withResource(resource []byte, ignoresOrder bool) ReplicaSeries {
+	if ignoresOrder {
+		return ReplicaSeries{block.HashResource(resource) + s.SharedHash, s.Replica}
+	}
 	return ReplicaSeries{xxh3.HashSeed(resource, s.SharedHash), s.Replica}
 }
 
@@ -71,7 +76,8 @@ func (s *ReplicaSelection) filterRows(source *block.Block, rows []uint32) []uint
 		}
 		gapIndex, isException := 0, false
 		if len(s.Exceptions) > 0 && slot.Replica != "" {
-			gapIndex, isException = s.Exceptions[slot.withResource(block.GetOriginResource(origins.Dictionary.Get(origin))).Hash()]
+			resource := block.GetOriginResource(origins.Dictionary.Get(origin))
+			gapIndex, isException = s.Exceptions[slot.withResource(resource, s.IgnoresOrder).Hash()]
 		}
 		if isException {
 			keptRows = append(keptRows, filterRanges(times, rows[first:end], s.Gaps[gapIndex])...)

@@ -47,7 +47,7 @@ func ListColumns(signal model.Signal, tables Tables) []string {
 		return append(names, block.ColumnSeries, block.ColumnValue, block.ColumnSum, block.ColumnCount,
 			block.ColumnFlags, block.ColumnStartTime)
 	default:
-		return names
+		return append(names, block.PointColumns...)
 	}
 }
 
@@ -202,12 +202,14 @@ func (b *builder) newOrigin(encodedData []byte) origin {
 	resource := block.GetOriginResource(encodedData)
 	identity := block.ParseIdentity(resource)
 	identity.Version, identity.Host = storedIdentity.Version, storedIdentity.Host
-	// The source is no part of a stream's identity: one process can send through several gateways.
-	reader := wire.NewReader(encodedData)
-	for range 4 { // The service, the version, the host and the source.
-		reader.ReadBytes()
+	result := origin{serviceIndex: serviceIndex, instanceKey: b.addBufferedKey(appendInstanceKey(b.buffer, &identity))}
+	if b.tables&WithSentPoints != 0 {
+		_, _, afterSource := block.SplitOriginAtSource(encodedData)
+		result.processHash = xxh3.Hash(afterSource)
+	} else if b.source.Signal == model.Metrics {
+		result.processHash = block.HashStreamOrigin(encodedData)
 	}
-	return origin{serviceIndex, b.addBufferedKey(appendInstanceKey(b.buffer, &identity)), xxh3.Hash(reader.Remaining())}
+	return result
 }
 
 // operationKeys is the key numbers of a SpanClass in Operations, Spans and Peers.

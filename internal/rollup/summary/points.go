@@ -105,13 +105,16 @@ func (b *builder) addPoints() {
 		b.seriesIndexes = block.Resize(b.seriesIndexes, seriesColumn.Dictionary.Len())
 		defer b.forgetSeries(seriesColumn.Codes[b.firstRow:b.endRow])
 	}
-	originCodes, isRecorded := b.originColumn.Codes, false
+	originCodes, isRecorded, finder := b.originColumn.Codes, false, block.NewPointFinder(b.source)
 	for row := b.firstRow; row < b.endRow; row++ {
 		if row == b.firstRow || originCodes[row] != originCodes[row-1] {
 			isRecorded = isRecordedByRule(b.originColumn.GetBytes(row))
 		}
 		if isRecorded {
 			b.addRecordedPoint(row)
+			continue
+		}
+		if b.tables&WithSentPoints == 0 && !finder.IsPoint(row) {
 			continue
 		}
 		at := b.locateRow(row)
