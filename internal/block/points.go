@@ -30,7 +30,8 @@ func NewPointFinder(source *Block) (finder PointFinder) {
 func (f PointFinder) IsPoint(row int) bool {
 	for index := range f.columns {
 		column := &f.columns[index]
-		if valueIndex, exists := column.FindValueIndex(row); exists && MarksPoint(column.Name, column.Ints[valueIndex]) {
+		valueIndex, exists := column.FindValueIndex(row)
+		if exists && MarksPoint(column.Name, column.Ints[valueIndex]) {
 			return true
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -43,37 +44,83 @@ func HasReplicaLabel(encodedSeries []byte) bool {
 	return false
 }
 
+// ReplicaMargin bounds the distance of the points that decide whether one fills a gap, unless they are minutes apart.
+// A read that loads this margin around its range therefore selects the same points as a read of any longer range.
+const ReplicaMargin = 6 * time.Minute
+
 // FindReplicaGaps returns the ascending ranges in which the points of a replica at otherTimes replace those that are
 // missing from preferredTimes. Both lists are ascending.
 func FindReplicaGaps(preferredTimes, otherTimes []int64) (gaps []model.TimeRange) {
 	if len(preferredTimes) == 0 {
 		return []model.TimeRange{model.AllTime}
 	}
-	interval := min(findMedianInterval(preferredTimes), findMedianInterval(otherTimes))
-	if len(otherTimes) == 0 || interval == math.MaxInt64 {
-		return nil
-	}
-	half := interval / 2 // A point stands for half an interval on each side.
-	innerLimit, outerLimit := GetReplicaGapLimits(interval)
-	if first := preferredTimes[0]; first-otherTimes[0] > outerLimit {
-		gaps = append(gaps, model.TimeRange{Start: model.AllTime.Start, End: first - half})
-	}
-	for index, end := range preferredTimes[1:] {
-		if start := preferredTimes[index]; end-start > innerLimit {
-			gaps = append(gaps, model.TimeRange{Start: start + half, End: end - half})
+	preferredTimes, otherTimes = slices.Compact(slices.Clone(preferredTimes)), slices.Compact(slices.Clone(otherTimes))
+	nextIndex, extendsGap := 0, false
+	for index, timeNanos := range otherTimes {
+		for nextIndex < len(preferredTimes) && preferredTimes[nextIndex] <= timeNanos {
+			nextIndex++
 		}
-	}
-	if last := preferredTimes[len(preferredTimes)-1]; otherTimes[len(otherTimes)-1]-last > outerLimit {
-		gaps = append(gaps, model.TimeRange{Start: last + half, End: model.AllTime.End})
+		fills := fillsGap(preferredTimes, nextIndex, otherTimes, index)
+		if fills && extendsGap {
+			gaps[len(gaps)-1].End = timeNanos + int64(time.Millisecond)
+		} else if fills { // Native aggregates know only the milliseconds of a point.
+			gaps = append(gaps, model.TimeRange{Start: timeNanos, End: timeNanos + int64(time.Millisecond)})
+		}
+		extendsGap = fills
 	}
 	return gaps
 }
 
-// GetReplicaGapLimits returns the longest times that are no gap: between two points of the preferred replica, and from
-// its first or last point to that of another, which must be beyond the point that was due.
-func GetReplicaGapLimits(interval int64) (inner, outer int64) {
-	return interval + interval/2, interval + interval/8
+// fillsGap decides on otherTimes[index], which preferredTimes[nextIndex] is the first to follow.
+func fillsGap(preferredTimes []int64, nextIndex int, otherTimes []int64, index int) bool {
+	timeNanos := otherTimes[index]
+	interval, isKnown := findScrapeInterval(timeNanos,
+		preferredTimes[max(nextIndex-3, 0):min(nextIndex+3, len(preferredTimes))],
+		otherTimes[max(index-2, 0):min(index+3, len(otherTimes))])
+	measureDistance := func(times []int64, position int) int64 {
+		if position < 0 || position >= len(times) {
+			return math.MaxInt64 / 4
+		}
+		return max(times[position]-timeNanos, timeNanos-times[position])
+	}
+	before, after := measureDistance(preferredTimes, nextIndex-1), measureDistance(preferredTimes, nextIndex)
+	switch half := interval / 2; { // A point stands for half an interval on each side.
+	case !isKnown, before < half, after <= half, before+after <= GetMaxScrapeInterval(interval):
+		return false
+	case min(before, after) >= interval, before+after <= 3*interval:
+		return true
+	case before < after: // The series can have ended for both replicas, unless this one continues.
+		return measureDistance(otherTimes, index+1) <= 2*interval
+	default:
+		return measureDistance(otherTimes, index-1) <= 2*interval
+	}
 }
+
+// findScrapeInterval returns the second shortest interval in lists, because the restart of a server shortens one. It
+// prefers those within ReplicaMargin of timeNanos.
+func findScrapeInterval(timeNanos int64, lists ...[]int64) (interval int64, isKnown bool) {
+	for _, maxDistance := range [...]int64{int64(ReplicaMargin), math.MaxInt64} {
+		shortest, second := int64(math.MaxInt64), int64(math.MaxInt64)
+		for _, times := range lists {
+			for index := 1; index < len(times); index++ {
+				if max(timeNanos-times[index-1], times[index]-timeNanos) <= maxDistance {
+					current := times[index] - times[index-1]
+					shortest, second = min(shortest, current), min(second, max(shortest, current))
+				}
+			}
+		}
+		if second < math.MaxInt64 {
+			return second, true
+		} else if shortest < math.MaxInt64 {
+			return shortest, true
+		}
+	}
+	return 0, false
+}
+
+// GetMaxScrapeInterval returns the longest time between two points of the preferred replica that is no gap. Before its
+// first point and after its last, there is none unless another replica has a point at least interval away.
+func GetMaxScrapeInterval(interval int64) int64 { return interval + interval/2 }
 
 // IsInGap reports whether a result of FindReplicaGaps contains timeNanos.
 func IsInGap(gaps []model.TimeRange, timeNanos int64) bool {
@@ -81,19 +128,4 @@ func IsInGap(gaps []model.TimeRange, timeNanos int64) bool {
 		return cmp.Compare(gap.End-1, timeNanos)
 	})
 	return index < len(gaps) && gaps[index].Start <= timeNanos
-}
-
-// findMedianInterval returns math.MaxInt64 for fewer than two distinct times.
-func findMedianInterval(times []int64) int64 {
-	intervals := make([]int64, 0, len(times))
-	for index := 1; index < len(times); index++ {
-		if interval := times[index] - times[index-1]; interval > 0 {
-			intervals = append(intervals, interval)
-		}
-	}
-	if len(intervals) == 0 {
-		return math.MaxInt64
-	}
-	slices.Sort(intervals)
-	return intervals[(len(intervals)-1)/2]
 }

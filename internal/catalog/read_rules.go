@@ -25,7 +25,7 @@ const (
 
 // lastChangeVersions has the last release that changed a kind's results, if that follows minIssuerVersion.
 var lastChangeVersions = map[ReadKind]model.ClusterVersion{
-	ReadPromQL:        model.Version050,
+	ReadPromQL:        model.Version060,
 	ReadCoverage:      model.Version060,
 	ReadInvestigation: model.Version060,
 }

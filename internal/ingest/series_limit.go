@@ -214,7 +214,7 @@ func hashSeries(points *block.Block) []uint64 {
 			continue
 		}
 		identity, seed := series.GetBytes(row), originHashes[origins.Codes[row]]
-		// The other fields of such a descriptor vary between the samples, exemplars and staleness markers of one series.
+		// The rest of its descriptor varies between the samples, exemplars and staleness markers of one series.
 		if descriptor, _, attributes := block.ParseDescriptor(identity); descriptor.RemoteWrite {
 			identity, seed = attributes, xxh3.HashSeed(descriptor.Name, seed)
 		}

@@ -15,7 +15,10 @@ import (
 func TestSeriesRowsOmitExemplarsWithoutASample(t *testing.T) {
 	request := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{
 		{Exemplars: []prompb.Exemplar{{Timestamp: 1}}},
-		{Samples: []prompb.Sample{{Timestamp: 3}, {Timestamp: 4}}, Exemplars: []prompb.Exemplar{{Timestamp: 2}, {Timestamp: 5}}},
+		{
+			Samples:   []prompb.Sample{{Timestamp: 3}, {Timestamp: 4}},
+			Exemplars: []prompb.Exemplar{{Timestamp: 2}, {Timestamp: 5}},
+		},
 		{Exemplars: []prompb.Exemplar{{Timestamp: 6}, {Timestamp: 7}}},
 		{Samples: []prompb.Sample{{Timestamp: 8, Value: math.Float64frombits(otlp.StaleNaN)}}},
 		{Histograms: []prompb.Histogram{{Timestamp: 9}}},

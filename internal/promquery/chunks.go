@@ -21,6 +21,8 @@ type chunk struct {
 	times  *timeList // Nil without samples.
 	// payload extends to the end of the partial result, because frames decode faster with bytes after them.
 	payload []byte
+
+	isMargin bool // Its samples are outside the requested range. See scanWithMargins.
 }
 
 // timeList is the nanosecond times of a chunk's samples. The series of one scrape share it.

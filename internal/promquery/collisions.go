@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -35,6 +36,11 @@ func (c *chunk) listOptionalLabels() labels.Labels {
 func (c *chunk) hasSameOrigin(other *chunk) bool {
 	return (c.target == other.target || slices.Equal(c.target.resource, other.target.resource)) &&
 		(c.scope == other.scope || slices.Equal(c.scope.labels, other.scope.labels))
+}
+
+// hasSameStream reports whether two chunks with the same labels also have the same optional labels.
+func (c *chunk) hasSameStream(other *chunk) bool {
+	return c.hasSameOrigin(other) || labels.Equal(c.listOptionalLabels(), other.listOptionalLabels())
 }
 
 // stream is the chunks of one series that have the same optional labels.
@@ -82,21 +88,13 @@ func splitCollisions(members []*chunk, visit func(members []*chunk)) {
 
 // listDistinguishingLabels returns the sorted names of the labels in which concurrent streams differ.
 func listDistinguishingLabels(streams []stream) []string {
-	names, samples := map[string]bool{}, listStreamSamples(streams)
-	// Two separate samples do not show whether one stream has replaced the other, but a new version suggests it.
-	isAmbiguous := len(samples) == 2 && samples[1].timeMillis-samples[0].timeMillis >= maxExportMillis
-	lastIndexes := make([]int, len(streams))
-	for index, current := range samples {
-		lastIndexes[current.streamIndex] = index
-	}
-	canResume := func(index int) bool {
-		return len(samples) == len(streams) || lastIndexes[samples[index].streamIndex] > index
-	}
-	for pair := range findConcurrentPairs(samples, canResume) {
+	names := map[string]bool{}
+	for pair, isCertain := range findConcurrentPairs(listStreamSamples(streams), len(streams)) {
 		for side, index := range pair {
 			streams[index].labels.Range(func(label labels.Label) {
+				// A new version suggests that one stream has replaced the other.
 				if streams[pair[1-side]].labels.Get(label.Name) != label.Value &&
-					(!isAmbiguous || !semconv.DescribesBuild(label.Name)) {
+					(isCertain || !semconv.DescribesBuild(label.Name)) {
 					names[label.Name] = true
 				}
 			})
@@ -105,17 +103,47 @@ func listDistinguishingLabels(streams []stream) []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// findConcurrentPairs returns the indexes of streams that have samples in one export, or whose samples alternate.
-// Two samples alone count as alternating. samples is in order of time. canResume is false for the index of a sample
-// that ends its stream, as that of a process in a crash loop does.
-func findConcurrentPairs(samples []streamSample, canResume func(index int) bool) map[[2]int]bool {
+// findConcurrentPairs returns the indexes of the streams that are concurrent, with true, or that can be, with false.
+// samples is in order of time. Streams are concurrent if they have samples in one export, if their samples alternate,
+// or if one keeps its interval around a sample of the other. They can be if the samples end before that can show.
+func findConcurrentPairs(samples []streamSample, streamCount int) map[[2]int]bool {
+	timesByStream, positions := make([][]int64, streamCount), make([]int, len(samples))
+	for index, current := range samples {
+		positions[index] = len(timesByStream[current.streamIndex])
+		timesByStream[current.streamIndex] = append(timesByStream[current.streamIndex], current.timeMillis)
+	}
+	// measureInterval returns the time from the sample at index to its neighbor in its stream, or 0 if it has none.
+	measureInterval := func(index, direction int) int64 {
+		times, position := timesByStream[samples[index].streamIndex], positions[index]+direction
+		if position < 0 || position >= len(times) {
+			return 0
+		}
+		return int64(direction) * (times[position] - samples[index].timeMillis)
+	}
+	// testInterval examines the interval of the sample at index in direction, in which boundIndex is the last.
+	testInterval := func(index, direction, boundIndex int) (isKept, isUndecided bool) {
+		const jitterDivisor = 16
+		expected, actual := measureInterval(index, -direction), measureInterval(index, direction)
+		remaining := int64(direction) * (samples[boundIndex].timeMillis - samples[index].timeMillis)
+		return 0 < actual && actual <= block.GetMaxScrapeInterval(expected),
+			actual == 0 && remaining < expected-expected/jitterDivisor && !samples[index+direction].isMargin
+	}
 	pairs := map[[2]int]bool{}
 	for index := 1; index < len(samples); index++ {
 		previous, current := samples[index-1], samples[index]
-		if previous.streamIndex != current.streamIndex && (len(samples) == 2 ||
-			current.timeMillis-previous.timeMillis < maxExportMillis ||
-			index+1 < len(samples) && samples[index+1].streamIndex != current.streamIndex && canResume(index-1)) {
-			pairs[[2]int{previous.streamIndex, current.streamIndex}] = true
+		if previous.streamIndex == current.streamIndex {
+			continue
+		}
+		// A process in a crash loop has one sample for each start, and never resumes.
+		isAlternating := index+1 < len(samples) && samples[index+1].streamIndex != current.streamIndex &&
+			(len(samples) == streamCount || measureInterval(index-1, 1) > 0)
+		hasContinued, canContinue := testInterval(index-1, 1, len(samples)-1)
+		hadStarted, canHaveStarted := testInterval(index, -1, 0)
+		pair := [2]int{previous.streamIndex, current.streamIndex}
+		if current.timeMillis-previous.timeMillis < maxExportMillis || isAlternating || hasContinued || hadStarted {
+			pairs[pair] = true
+		} else if !pairs[pair] && (canContinue || canHaveStarted || len(samples) == 2) {
+			pairs[pair] = false
 		}
 	}
 	return pairs
@@ -124,6 +152,7 @@ func findConcurrentPairs(samples []streamSample, canResume func(index int) bool)
 type streamSample struct {
 	timeMillis  int64
 	streamIndex int
+	isMargin    bool
 }
 
 // listStreamSamples returns the samples of all streams in order of time.
@@ -133,7 +162,7 @@ func listStreamSamples(streams []stream) (samples []streamSample) {
 		for _, source := range streams[index].chunks {
 			_ = decoder.decodeTimes(source.times) // The evaluation of the series reports the error.
 			for _, timeNanos := range decoder.times {
-				samples = append(samples, streamSample{floorMillis(timeNanos), index})
+				samples = append(samples, streamSample{floorMillis(timeNanos), index, source.isMargin})
 			}
 		}
 	}
@@ -143,21 +172,7 @@ func listStreamSamples(streams []stream) (samples []streamSample) {
 	return samples
 }
 
-// hasConcurrentStreams reports whether splitCollisions can split a series with these sorted, disjoint segments.
-func hasConcurrentStreams(segments []segment) bool {
-	if !slices.ContainsFunc(segments, func(s segment) bool { return !s.source.hasSameOrigin(segments[0].source) }) {
-		return false
-	}
-	var samples []streamSample
-	streamIndex := 0
-	for index, current := range segments {
-		if index > 0 && !current.source.hasSameOrigin(segments[index-1].source) {
-			streamIndex++
-		}
-		samples = append(samples, streamSample{current.firstMillis, streamIndex})
-		if current.sampleCount > 1 {
-			samples = append(samples, streamSample{current.lastMillis, streamIndex})
-		}
-	}
-	return len(findConcurrentPairs(samples, func(int) bool { return true })) > 0
+// hasSeveralStreams reports whether splitCollisions can split a series with these segments.
+func hasSeveralStreams(segments []segment) bool {
+	return slices.ContainsFunc(segments, func(s segment) bool { return !s.source.hasSameStream(segments[0].source) })
 }

@@ -7,9 +7,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -30,24 +29,28 @@ func (e *evaluation) aggregateDigests(
 ) (_ []map[string]*group, err error) {
 	defer admission.RecoverPanic(&err)
 	startMillis, endMillis := e.findLoadedRange(expression.call, expression.steps)
-	chunks, order, err := e.reader.scanChunks(ctx,
-		e.reader.newScanRequests([][]*labels.Matcher{expression.selector.LabelMatchers},
-			startMillis, endMillis, selectorArgument{Reduction: reduceToDigests}))
+	chunks, order, err := e.reader.scanWithMargins(expression.selector.LabelMatchers, startMillis, endMillis,
+		reduceToDigests, func(requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
+			chunks, order, err := e.reader.scanChunks(ctx, requests)
+			for index := 0; index < len(chunks) && err == nil; index++ { // Histograms that share a bucket must meet.
+				order[index].hash -= hashLabels(chunks[index].output.label)
+			}
+			return chunks, order, err
+		})
 	if err != nil {
 		return nil, storageError{err}
 	}
-	for index := range chunks { // Histograms that share a bucket must meet.
+	for index := range chunks {
 		if chunks[index].output.label.Name != chunks[0].output.label.Name {
 			return nil, errUnsupported
 		}
-		order[index].hash -= hashLabels(chunks[index].output.label)
 	}
-	order = sortByHash(order)
 	return streamPartitions(ctx, e, expression, len(order), e.reader.engine.countChunkPartitions(len(order)),
 		func(evaluator *seriesEvaluator, first, end int) (map[string]*group, error) {
 			p := digestPartition{
 				groupTable: groupTable{streamedAggregation: a, groups: map[string]*group{}, stepCount: 1},
 				evaluator:  evaluator, groupsByKey: map[outputsKey][]*group{},
+				startMillis: startMillis, endMillis: endMillis,
 			}
 			return p.groups, p.addChunks(chunks, order[findNextHash(order, first):findNextHash(order, end)])
 		})
@@ -60,6 +63,8 @@ type digestPartition struct {
 	groupsByKey map[outputsKey][]*group // By output.
 	segments    []segment
 	values      floatBits
+
+	startMillis, endMillis int64 // Of the window, inclusive.
 }
 
 // outputsKey determines the groups of the outputs of a chunk.
@@ -128,18 +133,23 @@ func (p *digestPartition) selectSegments() (selected []segment, sampleCount int,
 				return nil, 0, errUnsupported
 			}
 			if current.sampleCount > 0 {
-				times.addSamples(current.firstMillis, current.lastMillis, current.sampleCount)
+				times.addSegment(current, p.startMillis, p.endMillis)
 			}
 		}
 		// A node of release 0.4.0 does not end a segment at a gap.
-		if hasConcurrentStreams(segments) || selected != nil && (!p.reader.hasOptionalLabels() || !preferred.covers(times)) {
+		if hasSeveralStreams(segments) || selected != nil &&
+			(!p.reader.hasOptionalLabels() || !preferred.coversRange(times, p.startMillis, p.endMillis)) {
 			return nil, 0, errUnsupported
 		}
 		if selected == nil {
 			selected, preferred = segments, times
 		}
 	}
-	return slices.DeleteFunc(selected, func(s segment) bool { return s.sampleCount == 0 }), preferred.sampleCount, nil
+	selected = slices.DeleteFunc(selected, func(s segment) bool { return s.sampleCount == 0 || s.source.isMargin })
+	for _, current := range selected {
+		sampleCount += current.sampleCount
+	}
+	return selected, sampleCount, nil
 }
 
 // addRates adds the rate of each output of p.segments to its element of groups.

@@ -70,7 +70,7 @@ func TestDigestsGiveTheResultsOfSamples(t *testing.T) {
 		modifyRow    func(*rand.Rand, blocktest.Row)
 	}{
 		{"one source", false, func(*rand.Rand, blocktest.Row) {}},
-		{"restarted process", false, func(_ *rand.Rand, row blocktest.Row) { row["resource.pid"] = isLate(row) }},
+		{"restarted process", true, func(_ *rand.Rand, row blocktest.Row) { row["resource.pid"] = isLate(row) }},
 		{"spread over shards", false, func(random *rand.Rand, row blocktest.Row) {
 			row["source"] = fmt.Sprint("@shared-", random.IntN(8))
 		}},

@@ -68,7 +68,7 @@ func (r *Reader) Evaluate(
 	if err != nil {
 		return nil, nil, model.Errorf(model.CodeInvalidArgument, "invalid parameter \"query\": %v", err)
 	}
-	r.namedLabels = listNamedLabels(statement.Expr)
+	r.namedLabels, r.counterSelectors = listNamedLabels(statement.Expr), findCounterSelectors(statement.Expr)
 	startMillis, _ := promql.FindMinMaxTime(statement) // Before the statement is rewritten.
 	hasSelector := len(parser.ExtractSelectors(statement.Expr)) > 0
 	value, err := e.finishQuery(ctx, preparedQuery, statement, steps)

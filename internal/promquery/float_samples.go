@@ -20,6 +20,8 @@ type floatSamples struct {
 
 	millis []int64 // Strictly ascending.
 	values floatBits
+	// failoverMillis is the result of listFailoverTimes.
+	failoverMillis []int64
 
 	timeLists []*timeList // If not empty, millis is their concatenation.
 	iterator  sampleIterator
@@ -30,14 +32,16 @@ type floatSamples struct {
 // decodeSeries sets millis and values. It returns false at a native histogram, a malformed chunk, or, if
 // rejectsStartTimes is true, a start time or a delta.
 func (f *floatSamples) decodeSeries(series *storedSeries, rejectsStartTimes bool) bool {
-	if series.hasReplicas() {
+	if f.failoverMillis = f.failoverMillis[:0]; series.hasReplicas() {
 		if f.decodePreferredReplica(series.chunks) {
 			return true
 		}
 	} else if f.concatenateValues(series.chunks) && f.concatenateTimes(series.chunks) {
 		return true
 	}
-	series.Iterator(&f.iterator)
+	if series.Iterator(&f.iterator); series.hasReplicas() {
+		f.failoverMillis = listFailoverTimes(f.failoverMillis, f.iterator.samples)
+	}
 	f.millis, f.values, f.timeLists = f.millis[:0], f.values[:0], f.timeLists[:0]
 	for _, current := range f.iterator.samples {
 		if current.histogram != nil || (rejectsStartTimes && (current.startTime != 0 || current.isDelta)) {

@@ -19,7 +19,7 @@ type sample struct {
 	value           float64
 	histogram       *histogram.FloatHistogram // Nil for a float sample.
 	isDelta         bool
-	replicaIndex    uint16 // Only in mergeReplicas.
+	replicaIndex    uint16 // Only in a result of mergeReplicas.
 }
 
 // Iterator implements storage.Series.

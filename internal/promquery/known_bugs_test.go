@@ -43,3 +43,20 @@ func TestListingHasEachSeriesOfAQuery(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "listing_merges_series", violation)
 }
+
+func TestSuccessionHasOneValueInEveryRange(t *testing.T) {
+	buildWorker := func(id, startSeconds, endSeconds int) []blocktest.Row {
+		return buildCounter(blocktest.Row{"resource.worker.id": id}, 1, startSeconds, endSeconds)
+	}
+	engine := newRowEngine(slices.Concat(buildWorker(1, 7, 300), buildWorker(2, 0, 1800), buildWorker(3, 1800, 2400)))
+	instant := evaluateTotals(t, engine, "count(m)", Steps{Start: 1_860_000, End: 1_860_000})[1_860_000]
+	if instant != 1 {
+		t.Fatalf("count=%g after worker 3 has replaced worker 2, expected 1", instant)
+	}
+	var violation error
+	count := evaluateTotals(t, engine, "count(m)", Steps{End: 1_860_000, Interval: 60_000})[1_860_000]
+	if count != instant {
+		violation = fmt.Errorf("count=%g in a range in which worker 1 is concurrent, expected 1", count)
+	}
+	knownbugtest.ExpectFailure(t, "promql_labels_depend_on_range", violation)
+}

@@ -26,6 +26,7 @@ type storedSeries struct {
 	chunks []*chunk // Not empty. Different targets and outputs can have the same labels.
 
 	hasCountedConflicts bool
+	isReadAsCounter     bool // By a function such as rate.
 }
 
 func (s *storedSeries) Labels() labels.Labels {
@@ -58,10 +59,16 @@ func getHistoryMillis(selector *parser.VectorSelector) int64 {
 func (r *Reader) loadSeries(
 	ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, isSorted bool,
 ) ([]storage.Series, error) {
-	series, err := r.scanSeries(ctx, r.newScanRequests([][]*labels.Matcher{matchers}, startMillis, endMillis,
-		selectorArgument{Reduction: reduceToSamples}), reduceToSamples, isSorted)
+	series, err := r.buildSeries(ctx, isSorted, func() ([]chunk, []hashedChunk, error) {
+		return r.scanWithMargins(matchers, startMillis, endMillis, reduceToSamples, r.newScanner(ctx, reduceToSamples))
+	})
 	if err != nil {
 		return nil, storageError{err}
+	}
+	if len(matchers) > 0 && r.counterSelectors[matchers[0]] {
+		for _, element := range series {
+			element.(*storedSeries).isReadAsCounter = true
+		}
 	}
 	return applyOverlay(series, r.overlay.selectMetrics(matchers)), nil
 }
@@ -69,23 +76,36 @@ func (r *Reader) loadSeries(
 // maxLabelOrderedCount is the number of series above which they are ordered by hash, which needs no labels.
 const maxLabelOrderedCount = 256
 
-// scanSeries executes requests whose reduction returns chunks. It returns one *storedSeries per label set, in an order
-// that depends only on their labels.
+func (r *Reader) newScanner(ctx context.Context, kind reduction) chunkScanner {
+	return func(requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
+		if r.compactsChunks {
+			return r.scanCompactedChunks(ctx, requests, kind)
+		}
+		return r.scanChunks(ctx, requests)
+	}
+}
+
+// scanSeries is buildSeries for requests whose reduction returns chunks.
 func (r *Reader) scanSeries(
 	ctx context.Context, requests []query.ScanRequest, kind reduction, isSortedByLabels bool,
+) ([]storage.Series, error) {
+	return r.buildSeries(ctx, isSortedByLabels, func() ([]chunk, []hashedChunk, error) {
+		chunks, order, err := r.newScanner(ctx, kind)(requests)
+		return chunks, sortByHash(order), err
+	})
+}
+
+// buildSeries returns one *storedSeries per label set of the chunks of scan, in an order that depends only on their
+// labels. scan sorts its hashes.
+func (r *Reader) buildSeries(
+	ctx context.Context, isSortedByLabels bool, scan func() ([]chunk, []hashedChunk, error),
 ) (_ []storage.Series, err error) {
 	defer admission.RecoverPanic(&err)
-	var chunks []chunk
-	var order []hashedChunk
-	if r.compactsChunks {
-		chunks, order, err = r.scanCompactedChunks(ctx, requests, kind)
-	} else {
-		chunks, order, err = r.scanChunks(ctx, requests)
-	}
+	chunks, order, err := scan()
 	if err != nil {
 		return nil, err
 	}
-	series := r.groupChunks(ctx, chunks, sortByHash(order))
+	series := r.groupChunks(ctx, chunks, order)
 	if err := r.reserveBytes(len(series) * bytesPerSeries); err != nil {
 		return nil, err
 	}
@@ -232,7 +252,11 @@ func (r *Reader) groupPartition(chunks []chunk, order []hashedChunk) []storedSer
 		}
 	}
 	seriesList := make([]storedSeries, 0, hashCount)
-	addSeries := func(members []*chunk) { seriesList = append(seriesList, storedSeries{reader: r, chunks: members}) }
+	addSeries := func(members []*chunk) {
+		if members = removeMargins(members); len(members) > 0 {
+			seriesList = append(seriesList, storedSeries{reader: r, chunks: members})
+		}
+	}
 	for first := 0; first < len(order); {
 		members := sortedChunks[first:findNextHash(order, first+1)]
 		if slices.ContainsFunc(members[1:], func(other *chunk) bool { return !other.hasSameLabels(members[0]) }) {

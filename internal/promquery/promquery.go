@@ -111,9 +111,10 @@ type Reader struct {
 	compactsChunks bool
 	subset         seriesSubset // That which a scan with compaction keeps. The zero value keeps all series.
 	// Of the expression under evaluation.
-	lookbackMillis  int64
-	builtLabelBytes int
-	namedLabels     []string // See listNamedLabels.
+	lookbackMillis   int64
+	builtLabelBytes  int
+	namedLabels      []string                 // See listNamedLabels.
+	counterSelectors map[*labels.Matcher]bool // See findCounterSelectors.
 
 	memoryMutex  sync.Mutex
 	memory       *admission.Account

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/epochstore/epochstore/internal/block"
 )
@@ -76,9 +78,46 @@ func (t *scrapeTimes) addInterval(intervalMillis, errorMillis int64) {
 
 // covers is true only if block.FindReplicaGaps finds no gap in t for other.
 func (t *scrapeTimes) covers(other scrapeTimes) bool {
-	inner, outer := block.GetReplicaGapLimits(min(t.minIntervalMillis, other.minIntervalMillis))
-	return other.sampleCount == 0 || t.sampleCount > 0 && t.maxIntervalMillis <= inner &&
-		max(t.firstMillis-other.firstMillis, other.lastMillis-t.lastMillis) < outer
+	interval := min(t.minIntervalMillis, other.minIntervalMillis)
+	return other.sampleCount == 0 || t.sampleCount > 0 && t.maxIntervalMillis <= block.GetMaxScrapeInterval(interval) &&
+		max(t.firstMillis-other.firstMillis, other.lastMillis-t.lastMillis) < interval
+}
+
+// addSegment is addSamples for coversRange. It ignores the gaps that cannot affect that range.
+func (t *scrapeTimes) addSegment(added *segment, startMillis, endMillis int64) {
+	previous := *t
+	t.addSamples(added.firstMillis, added.lastMillis, added.sampleCount)
+	if added.lastMillis < startMillis-maxReplicaSkew/nanosPerMilli ||
+		previous.sampleCount > 0 && previous.lastMillis > endMillis {
+		t.maxIntervalMillis = previous.maxIntervalMillis
+	}
+}
+
+// coversRange is covers for the samples in an inclusive range of milliseconds.
+func (t *scrapeTimes) coversRange(other scrapeTimes, startMillis, endMillis int64) bool {
+	if t.firstMillis < startMillis-maxReplicaSkew/nanosPerMilli {
+		other.firstMillis = t.firstMillis
+	}
+	if t.lastMillis > endMillis {
+		other.lastMillis = t.lastMillis
+	}
+	return t.covers(other)
+}
+
+// findCounterSelectors returns the first matcher of each selector whose decreases expression takes for resets.
+func findCounterSelectors(expression parser.Expr) map[*labels.Matcher]bool {
+	matchers := map[*labels.Matcher]bool{}
+	parser.Inspect(expression, func(node parser.Node, path []parser.Node) error {
+		selector, isSelector := node.(*parser.VectorSelector)
+		if isSelector && len(selector.LabelMatchers) > 0 && slices.ContainsFunc(path, func(ancestor parser.Node) bool {
+			call, isCall := ancestor.(*parser.Call)
+			return isCall && slices.Contains([]string{"rate", "increase", "irate", "resets"}, call.Func.Name)
+		}) {
+			matchers[selector.LabelMatchers[0]] = true
+		}
+		return nil
+	})
+	return matchers
 }
 
 // mergeReplicas returns one sample for each scrape interval in which any replica has one, with times in nanoseconds.
@@ -106,9 +145,8 @@ func (s *storedSeries) mergeReplicas(decoder *sampleDecoder, merged []sample) (_
 		slices.SortFunc(merged, compareSamples)
 		replicas = append(replicas, samples)
 	}
-	merged = removeFalseResets(merged, replicas, slices.ContainsFunc(s.chunks, func(source *chunk) bool {
-		return source.output.family.series.Monotonic
-	}))
+	merged = removeFalseResets(merged, replicas, s.isReadAsCounter || slices.ContainsFunc(s.chunks,
+		func(source *chunk) bool { return source.output.family.series.Monotonic }))
 	// A replica that fails to scrape a target sends a marker too, so only that of the last one ends the series.
 	for _, samples := range replicas {
 		for _, current := range samples {
@@ -137,8 +175,14 @@ func listValueTimes(samples []sample) []int64 {
 // isCurrentAt reports whether the last of the sorted samples up to timeNanos is a value whose successor is not overdue.
 func isCurrentAt(samples []sample, timeNanos int64) bool {
 	last := sort.Search(len(samples), func(index int) bool { return samples[index].time > timeNanos }) - 1
-	return last >= 0 && !samples[last].isMarker() &&
-		(last == 0 || timeNanos-samples[last].time <= (samples[last].time-samples[last-1].time)*3/2)
+	if last < 0 || samples[last].isMarker() {
+		return false
+	}
+	maxAge := int64(block.ReplicaMargin) / 2 // The sample before the first can be beyond the margin.
+	if last > 0 {
+		maxAge = block.GetMaxScrapeInterval(samples[last].time - samples[last-1].time)
+	}
+	return timeNanos-samples[last].time <= maxAge
 }
 
 // removeFalseResets removes the samples of a counter that are below a recent one of another replica, whose clock can

@@ -172,6 +172,9 @@ func (s *seriesEvaluator) evaluateSeries(element storage.Series) (*storedSeries,
 	}
 	s.windows.update(s.samples.millis)
 	s.computeResults()
+	if s.readsStartTimes && len(s.samples.failoverMillis) > 0 { // Only the functions of counters read them.
+		s.correctFailovers(series)
+	}
 	if s.counterInfo != nil && slices.ContainsFunc(s.results, func(result float64) bool { return !isAbsent(result) }) {
 		s.addCounterInfo()
 	}

@@ -136,7 +136,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	}
 	result := &Result{Snapshot: snapshot.ID}
 	assemblePage := c.assemblePage
-	if c.mergesReplicas() {
+	if !request.CountsEachReplica && c.mergesReplicas() {
 		assemblePage = c.assembleDeduplicatedPage
 	}
 	result.Rows, next.afterKey, next.skipCount, err = assemblePage(ctx, times, page)

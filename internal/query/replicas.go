@@ -28,8 +28,7 @@ const (
 	replicaSelectorName = "replica_times.v2"
 	// orderedReplicaSelectorName is for epochs before model.Version060. See scan.ReplicaSelection.IgnoresOrder.
 	orderedReplicaSelectorName = "replica_times.v1"
-	// replicaMarginNanos exceeds a scrape interval, so that adjacent ranges agree on the points at their bound.
-	replicaMarginNanos = int64(6 * time.Minute)
+	replicaMarginNanos         = int64(block.ReplicaMargin)
 )
 
 // mergesReplicas is false if the request names a field that tells the replicas apart.
@@ -43,9 +42,17 @@ func (c *coordinator) mergesReplicas() bool {
 	for _, condition := range shape.ListConditions() {
 		fields = append(fields, condition.Field)
 	}
-	return !slices.ContainsFunc(fields, func(field string) bool {
-		return field == "source" || semconv.IsReplicaLabel(strings.TrimPrefix(field, block.AttributePrefix))
-	})
+	for _, measure := range shape.Grouping.Measures {
+		if c.epoch.ClusterVersion >= model.Version060 {
+			fields = append(fields, measure.Field)
+		}
+	}
+	return !slices.ContainsFunc(fields, IsReplicaField)
+}
+
+// IsReplicaField reports whether a field of metrics tells redundant servers apart.
+func IsReplicaField(field string) bool {
+	return field == "source" || semconv.IsReplicaLabel(strings.TrimPrefix(field, block.AttributePrefix))
 }
 
 // assembleDeduplicatedPage is assemblePage without the redundant points of replicas.
@@ -89,9 +96,9 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 			}
 		}
 	}
-	selectorName := replicaSelectorName
+	selectorName, findGaps := replicaSelectorName, block.FindReplicaGaps
 	if c.epoch.ClusterVersion < model.Version060 {
-		selectorName = orderedReplicaSelectorName
+		selectorName, findGaps = orderedReplicaSelectorName, findGapsByMedian
 	}
 	request := ScanRequest{
 		Signal: model.Metrics, Selector: selectorName, SelectorArgument: wire.Marshal(names),
@@ -117,7 +124,9 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 	}
 	work := dispatch.Task{Kind: dispatch.KindScan, Units: units, Ranges: []model.TimeRange{request.Times}}
 	return getResult(ctx, c, &work, func(ctx context.Context) (*scan.ReplicaSelection, int64, error) {
-		copies := replicaTimes{memory: admission.NewAccount(ctx), series: map[scan.ReplicaSeries][]uint32{}}
+		copies := replicaTimes{
+			memory: admission.NewAccount(ctx), series: map[scan.ReplicaSeries][]uint32{}, findGaps: findGaps,
+		}
 		defer copies.memory.Close()
 		var selection *scan.ReplicaSelection
 		err := c.engine.ScanReduced(ctx, snapshot, request, copies.addPartial)

@@ -55,6 +55,21 @@ func TestAggregatesCountReplicasOnce(t *testing.T) {
 	}
 }
 
+func TestDistinctReplicasAreCounted(t *testing.T) {
+	var rows []blocktest.Row
+	for index := range 40 {
+		rows = append(rows, blocktest.Row{
+			"time": (1 + index/2*15) * 1e9, "name": "m", "value": 1, "attr.__replica__": index % 2,
+		})
+	}
+	engine := newMemoryEngine([]*block.Block{blocktest.Build("tenant", model.Metrics, rows...)})
+	result, err := executeJSON(t, engine,
+		`{"signal":"metrics","aggregates":[{"op":"count_distinct","field":"attr.__replica__"}]}`)
+	if err != nil || result.Rows[0].Values[0] != 2 {
+		t.Errorf("result=%+v err=%v, expected 2 replicas", result, err)
+	}
+}
+
 func TestReplicasCountOnceInAnyOrderOfResourceAttributes(t *testing.T) {
 	var rows []blocktest.Row
 	for index := range 40 {

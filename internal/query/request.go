@@ -68,6 +68,10 @@ type Request struct {
 	Order      string   // Default OrderAscending, or OrderDescending with OrderBy.
 	Limit      int      // Default DefaultLimit.
 	Cursor     string
+
+	// CountsEachReplica gives an aggregate the points of all redundant servers, as if it named an IsReplicaField.
+	// It has no JSON form.
+	CountsEachReplica bool `cbor:",omitempty"`
 }
 
 // ParseRequest decodes a request whose times, in filters too, can be offsets from now.

@@ -93,7 +93,8 @@ func compileRuleInputsSelector([]byte) (query.Selector, error) {
 // encodeRuleInputs returns for each origin its service, a hash of that and its streams, a hash of its bytes, and
 // whether a row can be no point.
 func encodeRuleInputs(table *block.RunTable, points *block.Block) (partial []byte) {
-	origins, extra := points.FindColumn(block.ColumnOrigin, block.Bytes), points.FindColumn(block.ColumnExtra, block.Bytes)
+	origins := points.FindColumn(block.ColumnOrigin, block.Bytes)
+	extra := points.FindColumn(block.ColumnExtra, block.Bytes)
 	flagsByOrigin := map[uint32]uint64{}
 	for _, run := range table.Runs {
 		var flag uint64

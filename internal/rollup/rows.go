@@ -196,7 +196,8 @@ func (r *Reader) scanWithLookback(
 		Signal: signal, Times: model.TimeRange{Start: scan.Times.Start - lookbackNanos, End: scan.Times.End},
 		Columns: summary.ListColumns(signal, scan.Tables), Selector: selectorName,
 		SelectorArgument: wire.Marshal(selectorArgument{
-			snapshot.Tenant, addLogLevels(scan.Tables, snapshot.Epoch) | selectPointRules(normalizesPoints(snapshot.Epoch)),
+			snapshot.Tenant,
+			addLogLevels(scan.Tables, snapshot.Epoch) | selectPointRules(normalizesPoints(snapshot.Epoch)),
 			scan.Partitions, scan.IsShared,
 		}),
 	}

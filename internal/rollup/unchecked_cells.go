@@ -12,9 +12,9 @@ import (
 )
 
 // Two cluster versions change how points are summarized: see mergesServers and normalizesPoints. A cell does not tell
-// whether a change affects it, so at the first epoch of such a version all cells of pointTables become unchecked. Before
-// a read uses one, listAffectedServices names the affected services of its time, and their cells become gaps. No other
-// service is rebuilt.
+// whether a change affects it, so at the first epoch of such a version all cells of pointTables become unchecked.
+// Before a read uses one, listAffectedServices names the affected services of its time, and their cells become gaps.
+// No other service is rebuilt.
 
 // pointTables is the stored tables to which points contribute.
 const pointTables = summary.Activity | summary.Instances | summary.HealthMetrics

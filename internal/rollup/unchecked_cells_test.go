@@ -168,7 +168,8 @@ func TestUpgradeCorrectsCountersWithExemplarsOrReorderedResources(t *testing.T) 
 			snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: c.state.GetNewestEpoch()}
 			for _, service := range []string{"api", "db", plainService} {
 				if increase, pointCount := readTotals(snapshot, service); increase != 360 || pointCount != 8 {
-					t.Errorf("service=%s has increase=%v and point_count=%d, expected 360 and 8", service, increase, pointCount)
+					t.Errorf("service=%s has increase=%v and point_count=%d, expected 360 and 8",
+						service, increase, pointCount)
 				}
 			}
 			if _, pointCount := readTotals(snapshot, block.UnknownService); pointCount != 0 {

@@ -34,7 +34,9 @@ type earlierRelease struct {
 
 var (
 	release040 = earlierRelease{"445fe1f5", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`)}
-	release050 = earlierRelease{"a33b9ddc", regexp.MustCompile(`/origins|/coverage|/services|/investigations$`)}
+	release050 = earlierRelease{
+		"a33b9ddc", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`),
+	}
 )
 
 // buildRelease skips the test if the checkout lacks the history.

@@ -41,7 +41,11 @@ func Compare(
 	if all.selection <= 0 || all.baseline <= 0 {
 		return result, nil
 	}
-	candidates, err := r.proposeCandidates(ctx, request, all.counts)
+	hasRedundantPoints, err := r.hasRedundantPoints(ctx, all.counts)
+	if err != nil {
+		return nil, err
+	}
+	candidates, err := r.proposeCandidates(ctx, request, all.counts, hasRedundantPoints)
 	if err == nil {
 		candidates, err = r.verifyCandidates(ctx, candidates, all.counts)
 	}
@@ -63,13 +67,19 @@ func describeSet(side query.Request, count float64) client.ComparedSet {
 	}
 }
 
-// proposeCandidates returns single conditions that probably differ, the strongest first.
-func (r *reader) proposeCandidates(ctx context.Context, request *Request, total counts) ([]*candidate, error) {
+// proposeCandidates returns single conditions that probably differ, the strongest first. A condition that tells
+// redundant servers apart would count the points that total omits.
+func (r *reader) proposeCandidates(
+	ctx context.Context, request *Request, total counts, hasRedundantPoints bool,
+) ([]*candidate, error) {
+	isExcluded := func(field string) bool {
+		return request.isDefiningField(field) || hasRedundantPoints && query.IsReplicaField(field)
+	}
 	var samples [2]sample
 	err := admission.ForEach(ctx, len(samples), len(samples), func(ctx context.Context, side int) (err error) {
 		samples[side], err = r.readSample(ctx, r.terms[side].records)
 		for field := range samples[side] {
-			if request.isDefiningField(field) {
+			if isExcluded(field) {
 				delete(samples[side], field)
 			}
 		}
@@ -81,7 +91,7 @@ func (r *reader) proposeCandidates(ctx context.Context, request *Request, total 
 	table, err := r.countFields(ctx, listSampledFields(samples[0], samples[1]))
 	var candidates, thresholds []*candidate
 	for field, countsByValue := range table {
-		if !request.isDefiningField(field) {
+		if !isExcluded(field) {
 			candidates = append(candidates, listFieldCandidates(field, countsByValue, total)...)
 		}
 	}

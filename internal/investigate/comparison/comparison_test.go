@@ -202,6 +202,32 @@ func TestBaselineExcludesTheSelection(t *testing.T) {
 	}
 }
 
+func TestRedundantServersCountInOneWay(t *testing.T) {
+	var rows []row
+	for ageSeconds := 15; ageSeconds <= 600; ageSeconds += 15 {
+		for index := range 40 {
+			code, replica := []string{"200", "500"}[index/2%2], []string{"a", "b"}[index%2]
+			if (code == "200" || ageSeconds <= 300) && (replica == "b" || ageSeconds > 150) { // Server a stops.
+				rows = append(rows, row{
+					"time": int64(testNow) - int64(ageSeconds)*1e9, "name": "m", "value": 1, "attr.pod": index / 4,
+					"attr.code": code, "attr.prometheus_replica": replica,
+				})
+			}
+		}
+	}
+	result, err := compareRows(t, model.Metrics, rows, 2000,
+		`"selection":{"start":"-5m"},"baseline":{"start":"-10m","end":"-5m"}`)
+	if err != nil || len(result.Differences) != 1 || result.Selection.Count != 400 ||
+		result.Differences[0].SelectionCount != 200 {
+		t.Errorf("result=%+v err=%v, expected only the code, with 200 of 400 points", result, err)
+	}
+	result, err = compareRows(t, model.Metrics, rows, 2000,
+		`"start":"-10m","selection":{"filter":[{"field":"attr.prometheus_replica","op":"=","value":"b"}]}`)
+	if err != nil || result.Selection.Count != 600 || result.Baseline.Count != 400 {
+		t.Errorf("result=%+v err=%v, expected 600 points of b and 400 of a", result, err)
+	}
+}
+
 func TestInvalidRequestNamesTheCause(t *testing.T) {
 	for members, expected := range map[string]string{
 		`"start":"-5m"`:                                                        "the selection has every record",

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
@@ -51,6 +52,10 @@ type reader struct {
 
 func newReader(engine *query.Engine, snapshot catalog.Snapshot, request *Request) *reader {
 	selection, baseline := request.Selection, request.Baseline
+	if decidesOnReplicas(snapshot, selection) && slices.ContainsFunc(slices.Concat(selection.Filter, baseline.Filter),
+		func(filter query.Filter) bool { return query.IsReplicaField(filter.Field) }) {
+		selection.CountsEachReplica, baseline.CountsEachReplica = true, true
+	}
 	terms := []term{{selection, counts{selection: 1}}, {baseline, counts{baseline: 1}}}
 	overlap := selection
 	overlap.Start, overlap.End = max(selection.Start, baseline.Start), min(selection.End, baseline.End)
@@ -65,6 +70,25 @@ func newReader(engine *query.Engine, snapshot catalog.Snapshot, request *Request
 		terms = append(terms, term{overlap, counts{baseline: -1}})
 	}
 	return &reader{engine, snapshot, terms}
+}
+
+// decidesOnReplicas reports whether all queries of a comparison count redundant servers in the same way. Before
+// model.Version060, each decides by its own fields.
+func decidesOnReplicas(snapshot catalog.Snapshot, side query.Request) bool {
+	return side.Signal == model.Metrics && snapshot.Epoch.ClusterVersion >= model.Version060
+}
+
+// hasRedundantPoints reports whether total, the counts of all records, omits points of redundant servers.
+func (r *reader) hasRedundantPoints(ctx context.Context, total counts) (bool, error) {
+	if side := r.terms[0].records; side.CountsEachReplica || !decidesOnReplicas(r.snapshot, side) {
+		return false, nil
+	}
+	unmerged, all := reader{r.engine, r.snapshot, slices.Clone(r.terms)}, &candidate{}
+	for index := range unmerged.terms {
+		unmerged.terms[index].records.CountsEachReplica = true
+	}
+	err := unmerged.countCandidates(ctx, all)
+	return all.counts != total, err
 }
 
 // visitGroups runs the aggregation of shape on every term, and calls visit with the rows in a fixed order.

@@ -151,7 +151,8 @@ func (e *Evaluator) FilterPoints(source *block.Block, rows []uint32) []uint32 {
 		for index := range columns {
 			positions, valueIndexes := e.locate(&columns[index], rows)
 			for match, position := range positions {
-				e.matches[position] = e.matches[position] || block.MarksPoint(name, columns[index].Ints[valueIndexes[match]])
+				e.matches[position] = e.matches[position] ||
+					block.MarksPoint(name, columns[index].Ints[valueIndexes[match]])
 			}
 		}
 	}

@@ -1,0 +1,163 @@
+package promquery
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+)
+
+// evaluateTotals returns, by time, the values of an expression with one series.
+func evaluateTotals(t *testing.T, engine *Engine, text string, steps Steps) map[int64]float64 {
+	t.Helper()
+	reader, values := newTestReader(engine), map[int64]float64{}
+	defer reader.closeQueries()
+	result, _, err := reader.Evaluate(t.Context(), text, steps, 0)
+	if err != nil {
+		t.Fatalf("%s: %v", text, err)
+	}
+	if vector, isVector := result.(promql.Vector); isVector {
+		for _, current := range vector {
+			values[current.T] = current.F
+		}
+		return values
+	}
+	for _, series := range result.(promql.Matrix) {
+		for _, point := range series.Floats {
+			values[point.T] = point.F
+		}
+	}
+	return values
+}
+
+const historySeconds, maxRate = 2400, 41
+
+// buildJitteredCounter returns points that rise by 10 a second from initialValue.
+func buildJitteredCounter(
+	random *rand.Rand, template blocktest.Row, initialValue, startSeconds, endSeconds, intervalSeconds int,
+) (rows []blocktest.Row) {
+	for millis := 1000*startSeconds + random.IntN(1000*intervalSeconds); millis < 1000*endSeconds; {
+		row := buildCounter(template, 0, 0, 1)[0]
+		row["time"], row["value"] = millis*1e6, float64(initialValue)+float64(millis)/100
+		rows, millis = append(rows, row), millis+1000*intervalSeconds+random.IntN(41)-20
+	}
+	return rows
+}
+
+func TestInstantQueryEqualsTheStepOfAnyRangeQuery(t *testing.T) {
+	for name, buildRows := range map[string]func(*rand.Rand) []blocktest.Row{
+		"streams start and end beside another": func(random *rand.Rand) (rows []blocktest.Row) {
+			for worker := range 2 + random.IntN(3) {
+				start, end := random.IntN(historySeconds-200), historySeconds
+				if worker == 0 {
+					start = 0
+				} else {
+					end = min(start+120+random.IntN(900), end)
+				}
+				rows = append(rows, buildJitteredCounter(random, blocktest.Row{"resource.worker.id": worker},
+					random.IntN(1e6), start, end, []int{15, 30, 60}[random.IntN(3)])...)
+			}
+			return rows
+		},
+		"streams follow each other": func(random *rand.Rand) []blocktest.Row {
+			rows, version := buildJitteredCounter(random, nil, 0, 0, historySeconds, 15), 0
+			for index, row := range rows {
+				if index%4 == 0 && random.IntN(8) == 0 {
+					version++
+				}
+				row["scope_version"] = fmt.Sprint(version)
+			}
+			return rows
+		},
+		"servers fail over": func(random *rand.Rand) (rows []blocktest.Row) {
+			interval := []int{15, 30, 60}[random.IntN(3)]
+			for replica := range 2 + random.IntN(2) {
+				template := blocktest.Row{"remote_write": true, "attr.prometheus_replica": fmt.Sprint(replica)}
+				for start := random.IntN(100); start < historySeconds; {
+					end := start + 2*interval + random.IntN(900)
+					rows = append(rows, buildJitteredCounter(random, template, 1e6, start, end, interval)...)
+					if random.IntN(4) == 0 {
+						rows[len(rows)-1]["flags"] = block.FlagNoRecordedValue
+					}
+					start = end + interval + random.IntN(600)
+				}
+			}
+			return rows
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(40) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				engine := newRowEngine(buildRows(random))
+				for _, function := range []string{"rate", "count_over_time", ""} {
+					text := fmt.Sprintf("sum(%s(m[%ds]))", function, 10+random.IntN(300))
+					if function == "" {
+						text = "sum(m)"
+					}
+					expected := evaluateTotals(t, engine, text, Steps{End: 1000 * historySeconds, Interval: 1000})
+					for range 25 {
+						steps := Steps{Start: 1000 * random.Int64N(historySeconds-100)}
+						steps.Interval = 7000 * random.Int64N(2)
+						steps.End = steps.Start + steps.Interval*random.Int64N(12)
+						actual := evaluateTotals(t, engine, text, steps)
+						for step := range int(steps.count()) {
+							millis := steps.getTime(step)
+							if math.Abs(actual[millis]-expected[millis]) > 1e-6 ||
+								function == "rate" && actual[millis] > maxRate {
+								t.Fatalf("seed=%d: %s at %d ms = %v in steps=%+v, and %v in the whole history",
+									seed, text, millis, actual[millis], steps, expected[millis])
+							}
+						}
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestNewStreamIsDistinctBeforeTheOtherIsDue(t *testing.T) {
+	for key, expected := range map[string]string{"resource.worker.id": "{} => 2", "scope_version": "{} => 1"} {
+		rows := slices.Concat(buildCounter(blocktest.Row{key: "1"}, 1, 0, 600),
+			buildCounter(blocktest.Row{key: "2"}, 1000, 592, 600))
+		checkResults(t, rows, 595_000, map[string]string{"count(m)": expected})
+	}
+}
+
+func TestRateContinuesInTheFirstIntervalAfterAServerStops(t *testing.T) {
+	rows := slices.Concat(buildReplica("a", 0, 590), buildReplica("b", 1, 602))
+	checkResults(t, rows, 612_000, map[string]string{"round(sum(rate(m[1m])))": "{} => 10"})
+}
+
+func TestRateHasNoDipAtAFailover(t *testing.T) {
+	for phaseSeconds := range 15 {
+		engine := newRowEngine(slices.Concat(
+			buildReplica("a", 0, 300), buildReplica("a", 450, 900), buildReplica("b", phaseSeconds, 900)))
+		for _, text := range []string{"rate(m[30s])", "rate(m[1m])", "irate(m[30s])"} {
+			values := evaluateTotals(t, engine, text, Steps{Start: 200_000, End: 600_000, Interval: 500})
+			for millis := int64(200_000); millis <= 600_000; millis += 500 {
+				if math.Abs(values[millis]-10) > 1e-6 {
+					t.Fatalf("phase=%d s: %s at %d ms = %v, expected 10", phaseSeconds, text, millis, values[millis])
+				}
+			}
+		}
+	}
+}
+
+func TestRateTakesClockSkewForNoResetWithoutMetadata(t *testing.T) {
+	skewedRows := buildReplica("b", 8, 600)
+	for _, row := range skewedRows {
+		row["time"] = row["time"].(int) + 30e9
+	}
+	rows := slices.Concat(buildReplica("a", 1, 400), skewedRows)
+	for _, row := range rows {
+		row["kind"], row["monotonic"] = block.Gauge, false
+	}
+	checkResults(t, rows, 600_000, map[string]string{"resets(m[5m])": "{} => 0", "count_over_time(m[5m])": "{} => 20"})
+}
