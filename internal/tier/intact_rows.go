@@ -56,9 +56,7 @@ func (s *Store) verifyObjects(ctx context.Context, search *rowSearch) error {
 		if err != nil {
 			return err
 		}
-		for index := range listedParts {
-			entries = append(entries, &listedParts[index])
-		}
+		entries = append(entries, s.adoptListedParts(entry, listedParts)...)
 	}
 	return nil
 }

@@ -32,18 +32,30 @@ func (s *Store) listSurvivingParts(
 		if err != nil {
 			return nil, err
 		}
-		for _, listedPart := range listedParts {
-			// A restore marks only the manifest file, and its entries keep the epochs of the earlier cluster.
-			if entry.Level == catalog.FinalLevel {
-				listedPart.Level, listedPart.Visibility = catalog.FinalLevel, entry.Visibility
-			}
-			if isSelected(&listedPart) {
-				archivedParts = append(archivedParts, new(listedPart))
+		for _, listedPart := range s.adoptListedParts(entry, listedParts) {
+			if isSelected(listedPart) {
+				archivedParts = append(archivedParts, listedPart)
 			}
 		}
 	}
 	archivedParts, err = s.Bucket.RemoveLostParts(ctx, archivedParts, maxBatchWait)
 	return append(parts, archivedParts...), err
+}
+
+// adoptListedParts returns copies of the entries of a manifest file that this cluster can compare with its own. A
+// restore marks only the file, and its entries keep the epochs of the earlier cluster, also in a later file.
+func (s *Store) adoptListedParts(manifest *catalog.Part, listedParts []catalog.Part) (adopted []*catalog.Part) {
+	hasImports := s.Catalog.State().CountImports() > 0
+	for _, listedPart := range listedParts {
+		if manifest.Level == catalog.FinalLevel {
+			listedPart.Level = catalog.FinalLevel
+		}
+		if hasImports {
+			listedPart.Visibility = catalog.Visibility{}
+		}
+		adopted = append(adopted, new(listedPart))
+	}
+	return adopted
 }
 
 // IsLost reports whether the object of entry is lost. The result is false if the bucket does not answer.

@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** The comparison with the stored rows skips parts of later epochs than the batch's key. The entries of a restored manifest file have the epochs of
 the earlier cluster, which are higher.
 
-**Fix.** They take the epochs of their manifest file, as they do when an erasure returns them to the catalog.
+**Fix.** In a restored cluster, the entries of manifest files precede every epoch, both in the search and in the check for damage.
 
-**Test.** `TestErasureLeavesNoCopyAndChangesNoSnapshot`.
+**Test.** `TestArchivedRowsOfAnEarlierClusterPrecedeEveryEpoch`, `TestErasureLeavesNoCopyAndChangesNoSnapshot`.

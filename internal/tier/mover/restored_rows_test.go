@@ -184,6 +184,10 @@ func TestRowsOfAnImportedFlushAreRestoredBeforeAndAfterItsMerge(t *testing.T) {
 	}
 }
 
+func (c *testCluster) zeroObject(entry *catalog.Part) {
+	requireSuccess(c.t, c.objects.Put(c.t.Context(), bucket.GetObjectKey(entry.Locations[0].Copy), make([]byte, entry.SizeBytes)))
+}
+
 func TestUnrecognizedRowIsMissingOnlyBesideDamage(t *testing.T) {
 	for name, removesObject := range map[string]bool{"corrupt": false, "lost": true} {
 		t.Run(name, func(t *testing.T) {
@@ -203,7 +207,7 @@ func TestUnrecognizedRowIsMissingOnlyBesideDamage(t *testing.T) {
 			if store.ClearCaches(); removesObject {
 				c.acceptLoss(entry)
 			} else {
-				requireSuccess(t, os.WriteFile(c.getObjectPath(entry), make([]byte, entry.SizeBytes), 0o600))
+				c.zeroObject(entry)
 			}
 			requireCount(0)
 		})
@@ -222,4 +226,33 @@ func TestRowsAreFoundAfterARuleHasMaskedTheirService(t *testing.T) {
 		violation = fmt.Errorf("row_count=%d, expected 1", count)
 	}
 	knownbugtest.ExpectFailure(t, "masked_service_hides_resent_rows", violation)
+}
+
+func TestArchivedRowsOfAnEarlierClusterPrecedeEveryEpoch(t *testing.T) {
+	c, pointTime := restorePoints(t, "host")
+	archivedPart, store := *c.listLiveParts()[0], c.nodes[0].store
+	c.listManifestParts = func(context.Context, *catalog.Part) ([]catalog.Part, error) {
+		listedPart := archivedPart
+		listedPart.Visibility = catalog.Visibility{FirstRowEpoch: 1 << 40, AllRowsEpoch: 1 << 40}
+		return []catalog.Part{listedPart}, nil
+	}
+	c.advanceTime(2 * catalog.RecentEpochLifetime)
+	manifest := []byte("manifest")
+	locations, err := store.Put(t.Context(), manifest, model.Cold)
+	requireSuccess(t, err)
+	c.mustCommit(catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: []catalog.Part{archivedPart}, Manifest: catalog.Part{
+		Segments: archivedPart.Segments, Locations: locations, SizeBytes: int64(len(manifest)),
+	}}})
+	c.mustCommit(catalog.Command{Import: &catalog.ImportCommand{SourceCluster: 2}})
+	for _, expectedCount := range []int{1, 0} {
+		for _, checksOnlyDamage := range []bool{false, true} {
+			query := tier.RowQuery{LastEpoch: c.state.GetNewestEpoch().Number, ChecksOnlyDamage: checksOnlyDamage}
+			if rows, err := store.FindStoredRows(t.Context(), decodePoints(t, "host", pointTime, 10), query); err != nil ||
+				len(rows) != expectedCount {
+				t.Errorf("%+v: stored_count=%d error=%v, expected %d", query, len(rows), err, expectedCount)
+			}
+		}
+		c.zeroObject(&archivedPart)
+		store.ClearCaches()
+	}
 }
