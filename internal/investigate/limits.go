@@ -35,6 +35,26 @@ func (a *coverageStage) addComparisonOmissions() {
 			"Metrics of %d services exceed the series limit and were examined without their labels, such as %s of %s.",
 			len(names), cmp.Or(a.scope.Services[names[0]].OverflowMetrics[0], "those"), names[0]))
 	}
+	a.addUnusableCounters()
+}
+
+// addUnusableCounters states the counters without increases. A few short-lived jobs in a fleet are only a note.
+func (a *coverageStage) addUnusableCounters() {
+	const minShareDivisor = 10
+	names := a.scope.SelectNotable(func(service *detect.Findings) bool { return service.UnusableCounter != "" })
+	if len(names) == 0 {
+		return
+	}
+	example, statements := names[0], &a.notes
+	if slices.Contains(names, a.scope.Root) {
+		example = a.scope.Root
+	}
+	if example == a.scope.Root || minShareDivisor*len(names) >= len(a.scope.Services) {
+		statements = &a.omissions
+	}
+	*statements = append(*statements, fmt.Sprintf("Cumulative metrics of %d services have no known increase, such as "+
+		"%s of %s: no two points within 6 minutes have the same start time and resource.",
+		len(names), a.scope.Services[example].UnusableCounter, example))
 }
 
 // removeSymptomsOfEmptyWindow removes the symptoms that no current record supports, because an open timeline extends

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -23,6 +24,26 @@ func (d *testTelemetry) addSparseCounter(
 			for range d.generateTimes(0, 1, getRate(seconds+float64(offset))) {
 				total++
 			}
+		}
+	}
+}
+
+func TestAnalyzeNamesACounterWhoseStartTimeChangesWithEachExport(t *testing.T) {
+	t.Parallel()
+	for startStep, expected := range map[int]string{0: "no_anomaly", 1: "inconclusive"} {
+		data := newTelemetry()
+		for export := range 40 {
+			point := blocktest.Row{
+				"kind": block.Sum, "temporality": block.Cumulative, "monotonic": true, "value": 600 * export,
+				"start_time": 1 + export*startStep,
+			}
+			maps.Copy(point, requestCounter)
+			data.addRow(model.Metrics, testInstance{service: "payments"}, float64(60*export-2350), point)
+		}
+		result := data.analyze(t, Request{})
+		if result.Verdict != expected || strings.Contains(result.Summary, "start time") != (startStep > 0) {
+			t.Errorf("start_step=%d: verdict=%s summary=%q, expected %s",
+				startStep, result.Verdict, result.Summary, expected)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package logql
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -22,7 +24,7 @@ type demand struct {
 	hasLaterNames bool
 	// The other labels that it needs, by category.
 	needsStream, needsMetadata, needsParsed bool
-	hasEventNames                           bool // See task.HasEventNames.
+	rules
 }
 
 func (d *demand) isNamed(name string) bool { return d.names[name] }
@@ -39,18 +41,27 @@ func (d *demand) addNames(names ...string) {
 
 // appendStreamLabels appends those of an encoded origin that d needs, sorted by name.
 func (d *demand) appendStreamLabels(labels []Label, origin []byte) []Label {
-	if !d.needsStream && !d.namesAttribute { // A fleet has more origins than the cache of their labels holds.
+	// A fleet has more origins than the cache of their labels holds.
+	if !d.needsStream && !d.namesAttribute && !d.canNameStreamLabel(origin) {
 		if d.isNamed(labelService) {
 			labels = append(labels, Label{Name: labelService, Value: string(block.GetOriginService(origin))})
 		}
 		return labels
 	}
-	for _, label := range getStreamLabels(origin) {
+	for _, label := range d.getStreamLabels(origin) {
 		if d.needsStream || d.isNamed(label.Name) {
 			labels = append(labels, label)
 		}
 	}
 	return labels
+}
+
+// canNameStreamLabel reports whether an attribute of an encoded origin can have the name of a record field in d.
+func (d *demand) canNameStreamLabel(origin []byte) bool {
+	return d.KeepsSentLabels && slices.ContainsFunc(recordFields, func(field recordField) bool {
+		firstWord, _, _ := strings.Cut(field.name, "_")
+		return d.isNamed(field.name) && bytes.Contains(origin, []byte(firstWord))
+	})
 }
 
 // listColumns returns the column patterns of a scan.
@@ -67,7 +78,7 @@ func (d *demand) listColumns() []string {
 			columns = append(columns, field.columns...)
 		}
 	}
-	if d.hasEventNames && d.isNamed(labelEventName) {
+	if d.HasEventNames && d.isNamed(labelEventName) {
 		columns = append(columns, block.ColumnExtra)
 	}
 	for name := range d.names {
@@ -188,7 +199,7 @@ func newLineReader(ctx context.Context, source *block.Block, fieldDemand *demand
 			r.fields = append(r.fields, boundField{field.name, field.bind(source)})
 		}
 	}
-	if fieldDemand.hasEventNames && (fieldDemand.needsMetadata || fieldDemand.isNamed(labelEventName)) {
+	if fieldDemand.HasEventNames && (fieldDemand.needsMetadata || fieldDemand.isNamed(labelEventName)) {
 		r.extras = source.FindColumn(block.ColumnExtra, block.Bytes)
 	}
 	columns := source.GetAttributeColumns()
@@ -225,7 +236,7 @@ func (r *lineReader) readLine(row int) *line {
 	}
 	for _, field := range r.fields {
 		if value := field.getValue(row); value != "" {
-			r.labels = append(r.labels, Label{Name: field.name, Value: value, Category: CategoryMetadata})
+			r.addField(field.name, value)
 		}
 	}
 	for _, column := range r.attributes {
@@ -240,9 +251,30 @@ func (r *lineReader) readLine(row int) *line {
 	return &r.line
 }
 
+// addField renames a stream label that has another value, so that a count by level equals that of the query.CountIndex.
+func (r *lineReader) addField(name, value string) {
+	if hasSortedLabel(r.stream, name) {
+		label := &r.labels[findLabel(r.labels, name)]
+		if label.Value == value {
+			return
+		}
+		isUsed := func(name string) bool { return findLabel(r.labels, name) >= 0 }
+		label.Name = cmp.Or(findUnusedName(name, isUsed), name)
+	}
+	r.labels = append(r.labels, Label{Name: name, Value: value, Category: CategoryMetadata})
+}
+
 func (r *lineReader) addAttribute(name, value string) {
 	if !r.demand.needsMetadata && !r.demand.isNamed(name) {
 		return
+	}
+	if r.demand.KeepsSentLabels && (name == labelTraceID || name == block.ColumnSpanID) {
+		index := findLabel(r.labels, name)
+		if index >= 0 && r.labels[index].Category == CategoryMetadata &&
+			strings.EqualFold(r.labels[index].Value, value) {
+			r.labels[index].Value = value
+			return
+		}
 	}
 	isReserved := func(name string) bool { return name == labelError || hasSortedLabel(r.stream, name) }
 	name = findUnusedName(name, func(name string) bool { return isReserved(name) || r.hasLabel(name) })

@@ -74,7 +74,7 @@ func convertJSONPath(path string) (string, error) {
 	return strings.Join(elements, "."), nil
 }
 
-func compileJSONParser(parser *syntax.JSONParser) (stage, error) {
+func compileJSONParser(parser *syntax.JSONParser, parsesInvalid bool) (stage, error) {
 	paths := make([]string, len(parser.Paths))
 	for index, extraction := range parser.Paths {
 		var err error
@@ -90,18 +90,55 @@ func compileJSONParser(parser *syntax.JSONParser) (stage, error) {
 		for index, path := range paths {
 			l.extractNamedLabel(parser.Paths[index].Name, formatJSONValue(object.Get(path)))
 		}
-	}), nil
+	}, parsesInvalid), nil
 }
 
-func withObject(extract func(*line, gjson.Result)) stage {
+func withObject(extract func(*line, gjson.Result), parsesInvalid bool) stage {
 	return func(l *line) bool {
-		if object, isValid := parseObject(l.text); isValid {
+		object, isValid := parseObject(l.text)
+		if isValid {
 			extract(l, object)
-		} else {
-			l.setError("JSONParserErr", "the line is not a JSON object")
+			return true
 		}
+		if parsesInvalid && object.IsObject() {
+			extract(l, gjson.Parse(trimToWholeMembers(l.text)))
+		}
+		l.setError("JSONParserErr", "the line is not a JSON object")
 		return true
 	}
+}
+
+// trimToWholeMembers returns a text that starts with a JSON object up to the end of that, or of its last whole value
+// before an invalid one. As in Loki, a string can contain any byte.
+func trimToWholeMembers(text string) string {
+	end, depth, isValue := 0, 0, false
+	for offset := 0; offset < len(text); offset++ {
+		switch text[offset] {
+		case '"':
+			stringEnd, isTerminated := skipQuoted(text, offset)
+			if offset = stringEnd - 1; isTerminated && isValue {
+				end = stringEnd
+			}
+		case ':':
+			isValue = true
+		case ',':
+			end, isValue = offset, false
+		case '{', '[':
+			depth, isValue = depth+1, false
+		case '}', ']':
+			if end, depth = offset+1, depth-1; depth == 0 {
+				return text[:end]
+			}
+		case ' ', '\t', '\r', '\n':
+		default:
+			length := strings.IndexAny(text[offset:], ",]} \t\r\n")
+			if length < 0 || !gjson.Valid(text[offset:offset+length]) {
+				return text[:end]
+			}
+			end, offset = offset+length, offset+length-1
+		}
+	}
+	return text[:end]
 }
 
 func unpackLine(l *line, object gjson.Result) {

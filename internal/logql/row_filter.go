@@ -62,13 +62,13 @@ func (m *rowMemo[Value]) release() { m.evaluator.Release() }
 
 // newRowFilter returns query.Selector's FilterRows and FilterColumns for filters.
 func newRowFilter(
-	filters []*syntax.LabelFilter, hasEventNames bool,
+	filters []*syntax.LabelFilter, readRules rules,
 ) (func(context.Context, *block.Block, []uint32) []uint32, []string) {
 	if len(filters) == 0 {
 		return nil, nil
 	}
 	// Label filters are safe for concurrent use.
-	logPipeline := &pipeline{demand: demand{names: map[string]bool{}, hasEventNames: hasEventNames}}
+	logPipeline := &pipeline{demand: demand{names: map[string]bool{}, rules: readRules}}
 	for _, filter := range filters {
 		logPipeline.stages = append(logPipeline.stages, logPipeline.compileLabelFilter(filter))
 	}
@@ -85,7 +85,7 @@ func (p *program) newBodyFilter(logPipeline *pipeline) *scan.BodyFilter {
 	filter := &scan.BodyFilter{
 		Columns: append(logPipeline.demand.listColumns(), block.ColumnOrigin), View: logPipeline.newView(),
 		FilterRows: func(ctx context.Context, source *block.Block, rows []uint32) ([]uint32, error) {
-			ownPipeline, err := compilePipeline(ctx, p.log, p.HasEventNames)
+			ownPipeline, err := compilePipeline(ctx, p.log, p.rules)
 			if err != nil {
 				return nil, err
 			}

@@ -2,7 +2,6 @@ package otlp
 
 import (
 	"cmp"
-	"encoding/hex"
 	"maps"
 	"slices"
 	"strings"
@@ -142,47 +141,14 @@ func (e *lokiEncoder) addEntry(entry *lokiEntry) {
 		output = wire.AppendDelimitedField(output, logSeverityText, e.level)
 	}
 	output = appendTextValue(output, logBody, entry.line)
+	fields := findLokiFields(entry.metadata)
 	for _, pair := range entry.metadata {
-		output = appendLokiMetadata(output, pair)
+		output = appendLokiMetadata(output, pair, &fields)
 	}
 	if entry.rejection != "" {
 		output = wire.AppendDelimitedField(output, rejectionField, entry.rejection)
 	}
 	e.output = wire.EndDelimitedField(output, recordStart)
-}
-
-// appendLokiMetadata appends an attribute, and the record field that it implies. It omits an attribute that LogQL shows
-// as that field.
-func appendLokiMetadata(output []byte, pair lokiPair) []byte {
-	isField := false
-	switch string(pair.name) {
-	case "trace_id", "traceID", "traceId", "traceid", "TraceId":
-		output, isField = appendHexID(output, logTraceID, traceIDSize, pair.value)
-		isField = isField && string(pair.name) == "trace_id"
-	case "span_id", "spanID", "spanId", "spanid", "SpanId":
-		output, isField = appendHexID(output, logSpanID, spanIDSize, pair.value)
-		isField = isField && string(pair.name) == "span_id"
-	default:
-		if isLevel(pair.name, pair.value) {
-			output = wire.AppendDelimitedField(output, logSeverityText, pair.value)
-			isField = string(pair.name) == "detected_level" || string(pair.name) == "severity_text"
-		}
-	}
-	if isField {
-		return output
-	}
-	return appendTextAttribute(output, logAttributes, pair.name, pair.value)
-}
-
-func appendHexID(output []byte, number, sizeBytes int, text []byte) (_ []byte, isValid bool) {
-	var id [traceIDSize]byte
-	if len(text) != 2*sizeBytes {
-		return output, false
-	}
-	if _, err := hex.Decode(id[:], text); err != nil || id == [traceIDSize]byte{} {
-		return output, false
-	}
-	return wire.AppendDelimitedField(output, number, id[:sizeBytes]), true
 }
 
 func appendTextAttribute[Text ~string | ~[]byte](output []byte, number int, key, value Text) []byte {

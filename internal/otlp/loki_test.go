@@ -82,6 +82,34 @@ func TestLokiLabelsNameServiceAndHost(t *testing.T) {
 	}
 }
 
+func TestLokiMetadataIsStoredAsAFieldOrAnAttribute(t *testing.T) {
+	const lower, upper, other = "0a0a0a0a0a0a0a0a", "0A0A0A0A0A0A0A0A", "0b0b0b0b0b0b0b0b"
+	for metadata, expected := range map[string]string{
+		"span_id " + lower:                          "span_id=723401728380766730",
+		"span_id " + upper:                          "span_id=723401728380766730 attr.span_id=" + upper,
+		"span_id " + lower + " spanID " + other:     "span_id=723401728380766730 attr.spanID=" + other,
+		"detected_level error level info":           "severity_text=error attr.level=info",
+		"severity_text Warning detected_level warn": "severity_text=Warning",
+		"severity_text Info detected_level warn":    "severity_text=warn attr.severity_text=Info",
+	} {
+		batch, err := decodeLokiRequest(otlp.SyntaxLokiProtobuf,
+			encodeLokiStream("{}", 1700000000, 0, "line", 1, strings.Fields(metadata)...))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var values []string
+		for name := range strings.FieldsSeq(
+			"span_id severity_text attr.span_id attr.spanID attr.level attr.severity_text attr.detected_level") {
+			if value, exists := batch.Records.ToBlock().FindValue(name, 0); exists {
+				values = append(values, name+"="+value.String())
+			}
+		}
+		if actual := strings.Join(values, " "); actual != expected {
+			t.Errorf("metadata=%q: stored=%q, expected %q", metadata, actual, expected)
+		}
+	}
+}
+
 func TestInvalidLokiEntryIsRejectedAndOthersAreStored(t *testing.T) {
 	for value, expected := range map[string]string{
 		`["yesterday", "a"]`:                   `timestamp="yesterday"`,

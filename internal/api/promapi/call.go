@@ -62,6 +62,13 @@ func (c *call) parseTime(name string, defaultMillis int64) int64 {
 	if err != nil {
 		c.fail(name, err.Error())
 	}
+	// A number is seconds in Prometheus. Another unit is accepted only if it gives a recent time, because clients state
+	// an open range as 253402300799, the year 9999, or as a power of ten.
+	const minRecentYear = 2010
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && seconds > maxTimeMillis/1000 &&
+		parsedTime.UTC().Year() < minRecentYear {
+		return maxTimeMillis
+	}
 	if strings.Trim(text, "-0123456789") == "." { // Prometheus rounds fractional seconds, and truncates RFC 3339.
 		return parsedTime.UTC().Round(time.Millisecond).UnixMilli()
 	}

@@ -40,6 +40,8 @@ type Findings struct {
 	MinDetectable DetectionLimits `cbor:"36,keyasint,omitzero"`
 	// OverflowMetrics has the Name of each health metric with summary.Metric.IsOverflow and a current point.
 	OverflowMetrics []string `cbor:"30,keyasint,omitempty"`
+	// UnusableCounter is the result of findUnusableCounter.
+	UnusableCounter string `cbor:"90,keyasint,omitempty"`
 
 	// The remaining fields need the details.
 	Rollouts        []Rollout `cbor:"12,keyasint,omitempty"`
@@ -207,6 +209,7 @@ func FindSymptoms(input Input) *Findings {
 	d.findings.Peers = append(d.findings.Peers, input.Summary.Peers...)
 	d.countRecords()
 	d.findOverflowMetrics()
+	d.findings.UnusableCounter = findUnusableCounter(d.Timeline, d.Summary)
 	d.separateProbes()
 	d.findRollouts()
 	if d.hasRecords(model.Traces) {

@@ -13,7 +13,7 @@ func (f *Findings) ReduceToScreening() *Findings {
 		Service: f.Service, Score: f.Score, Symptoms: f.Symptoms, Peers: f.Peers, BaselineRecords: f.BaselineRecords,
 		CurrentRecords: f.CurrentRecords, Rates: f.Rates, CurrentSpanRate: f.CurrentSpanRate, Extent: f.Extent,
 		HasCalls: f.HasCalls, MinDetectable: f.MinDetectable, OverflowMetrics: f.OverflowMetrics, IsConsumer: f.IsConsumer,
-		SuspectPeers: f.SuspectPeers,
+		SuspectPeers: f.SuspectPeers, UnusableCounter: f.UnusableCounter,
 	}
 	if f.HasNewSeries {
 		screening.MinScore = MinSuspectScore
@@ -32,7 +32,8 @@ func (f *Findings) ReduceToScreening() *Findings {
 
 // HasScreeningSigns reports whether a result of ReduceToScreening has any field that a healthy service lacks.
 func (f *Findings) HasScreeningSigns() bool {
-	return f.Score != 0 || f.MinScore != 0 || len(f.Symptoms)+len(f.OverflowMetrics)+len(f.SuspectPeers) > 0
+	return f.Score != 0 || f.MinScore != 0 || f.UnusableCounter != "" ||
+		len(f.Symptoms)+len(f.OverflowMetrics)+len(f.SuspectPeers) > 0
 }
 
 // ComputeScore returns the greatest score of a result of ReduceToScreening, in a scope that needs minEvidence.
