@@ -29,16 +29,19 @@ type IncidentSummary struct {
 // Incident groups alerts, reports and notes.
 type Incident struct {
 	IncidentSummary
-	Alerts   []IncidentAlert  `json:"alerts"`
-	Reports  []IncidentReport `json:"reports"`
-	Findings IncidentFindings `json:"findings,omitzero"`
-	Timeline []IncidentEvent  `json:"timeline"`
-	// HeldSnapshot stays readable until HeldUntil. Both are empty if the incident holds none.
+	Alerts        []IncidentAlert  `json:"alerts"`                   // The latest episode of each name and service.
+	EarlierAlerts []IncidentAlert  `json:"earlier_alerts,omitempty"` // Their earlier episodes, the oldest first.
+	Reports       []IncidentReport `json:"reports"`
+	Findings      IncidentFindings `json:"findings,omitzero"`
+	// OtherFindings has the causes of earlier episodes, and of the alerts that Findings does not explain.
+	OtherFindings []IncidentFindings `json:"other_findings,omitempty"`
+	Timeline      []IncidentEvent    `json:"timeline"`
+	// HeldSnapshot, the last that was held, stays readable until HeldUntil. Both are empty if the incident holds none.
 	HeldSnapshot string    `json:"held_snapshot,omitempty"`
 	HeldUntil    time.Time `json:"held_until,omitzero"`
 }
 
-// IncidentAlert is all alerts of one name and service.
+// IncidentAlert is one episode of the alerts of one name and service: a time in which any of them fires.
 type IncidentAlert struct {
 	Name     string    `json:"name"`
 	Service  string    `json:"service,omitempty"`
@@ -47,6 +50,8 @@ type IncidentAlert struct {
 	Query    string    `json:"query,omitempty"` // The condition, if it is known.
 	StartsAt time.Time `json:"starts_at"`
 	EndsAt   time.Time `json:"ends_at,omitzero"` // Zero while any of them fires.
+	Cause    string    `json:"cause,omitempty"`  // What the investigation with the ID Report has found for it.
+	Report   string    `json:"report,omitempty"`
 }
 
 // IncidentReport refers to an Investigation.
@@ -57,18 +62,20 @@ type IncidentReport struct {
 	Verdict string    `json:"verdict"`
 }
 
-// IncidentFindings is the gist of one report: the last with a cause, and one that a person has added before any other.
+// IncidentFindings is the gist of one report on one cause. Incident.Findings is of the latest episode with a cause, and
+// within that prefers a report that a person has added.
 type IncidentFindings struct {
-	Report       string   `json:"report"`
-	Snapshot     string   `json:"snapshot"`
-	Current      Window   `json:"current"`
-	Summary      string   `json:"summary"`                 // Of its first cause, or else of the report.
-	CauseService string   `json:"cause_service,omitempty"` // Empty without a cause.
-	Probability  float64  `json:"probability,omitempty"`
-	Detail       string   `json:"detail,omitempty"`
-	OtherCauses  []string `json:"other_causes,omitempty"`
-	Impact       []string `json:"impact,omitempty"`
-	Gaps         []string `json:"gaps,omitempty"`
+	Report       string    `json:"report"`
+	Snapshot     string    `json:"snapshot"`
+	Current      Window    `json:"current"`
+	Summary      string    `json:"summary"`                 // Of its cause, or else of the report.
+	CauseService string    `json:"cause_service,omitempty"` // Empty without a cause.
+	Probability  float64   `json:"probability,omitempty"`
+	Detail       string    `json:"detail,omitempty"`
+	OtherCauses  []string  `json:"other_causes,omitempty"`
+	Impact       []string  `json:"impact,omitempty"`
+	Gaps         []string  `json:"gaps,omitempty"`
+	HeldUntil    time.Time `json:"held_until,omitzero"` // Set while the incident holds Snapshot.
 }
 
 // IncidentEvent is an element of a timeline.
@@ -86,7 +93,7 @@ type IncidentUpdate struct {
 	Report         string `json:"report,omitempty"` // The ID of an investigation to add.
 	ConfirmedCause string `json:"confirmed_cause,omitempty"`
 	Status         string `json:"status,omitempty"` // IncidentOpen or IncidentClosed.
-	// Hold is the duration from now, such as 7d, for which the snapshot of the findings stays readable. 0s ends a hold.
+	// Hold is the time from now, such as 7d, for which the snapshot of the findings stays readable. 0s ends all holds.
 	Hold   string `json:"hold,omitempty"`
 	Author string `json:"author,omitempty"`
 	// RequestID makes a retry take effect once. The client generates one by default.

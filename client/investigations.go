@@ -159,6 +159,16 @@ type Cause struct {
 	Figures        []Figure       `json:"figures"`
 	Evidence       []Evidence     `json:"evidence"`
 	Chain          []ChainLink    `json:"chain,omitempty"` // Triggers, then mechanisms, then impacts.
+	// Explains has up to 1,000 symptoms that the cause accounts for, if the request has Alerts.
+	Explains []ExplainedSymptom `json:"explains,omitempty"`
+}
+
+// ExplainedSymptom is a change in one signal of a service.
+type ExplainedSymptom struct {
+	Service string `json:"service"`
+	Signal  Signal `json:"signal"`
+	Metric  string `json:"metric,omitempty"`
+	IsNamed bool   `json:"named,omitempty"` // It is the NamedSymptom of the request.
 }
 
 // The values of ChainLink.Role.

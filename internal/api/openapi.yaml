@@ -690,9 +690,11 @@ components:
         created_at: {$ref: '#/components/schemas/Time'}
         likely_cause: {type: string}
         confirmed_cause: {type: string}
-        alerts: {type: array, items: {$ref: '#/components/schemas/IncidentAlert'}}
+        alerts: {type: array, items: {$ref: '#/components/schemas/IncidentAlert'}, description: "The latest episode of each name and service."}
+        earlier_alerts: {type: array, items: {$ref: '#/components/schemas/IncidentAlert'}, description: "Their earlier episodes."}
         reports: {type: array, items: {$ref: '#/components/schemas/IncidentReport'}}
         findings: {$ref: '#/components/schemas/IncidentFindings'}
+        other_findings: {type: array, items: {$ref: '#/components/schemas/IncidentFindings'}, description: "Of earlier episodes and of other alerts."}
         timeline: {type: array, items: {$ref: '#/components/schemas/IncidentEvent'}}
         held_snapshot: {type: string}
         held_until: {$ref: '#/components/schemas/Time'}
@@ -708,6 +710,8 @@ components:
         query: {type: string}
         starts_at: {$ref: '#/components/schemas/Time'}
         ends_at: {$ref: '#/components/schemas/Time'}
+        cause: {type: string}
+        report: {type: string}
     IncidentReport:
       type: object
       additionalProperties: false
@@ -727,6 +731,7 @@ components:
         summary: {type: string}
         current: {$ref: '#/components/schemas/Window'}
         cause_service: {type: string}
+        held_until: {$ref: '#/components/schemas/Time'}
         probability: {type: number}
         detail: {type: string}
         other_causes: {type: array, items: {type: string}}
@@ -1163,6 +1168,18 @@ components:
         figures: {type: array, items: {$ref: '#/components/schemas/Figure'}}
         evidence: {type: array, items: {$ref: '#/components/schemas/Evidence'}}
         chain: {type: array, items: {$ref: '#/components/schemas/ChainLink'}, description: "Triggers, then mechanisms, then impacts."}
+        explains:
+          type: array
+          description: Up to 1,000 symptoms that the cause accounts for, if the request has alerts.
+          items:
+            type: object
+            additionalProperties: false
+            required: [service, signal]
+            properties:
+              service: {type: string}
+              signal: {type: string}
+              metric: {type: string}
+              named: {type: boolean, description: "It is the symptom of the request."}
         triggers: {type: array, items: {$ref: '#/components/schemas/Change'}, description: "Up to 2, by descending probability."}
     Change:
       type: object

@@ -2,7 +2,6 @@ package incident
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,14 +11,11 @@ import (
 const (
 	// joinWindow is the time within which an alert counts as a recurrence, or as related to another of its service.
 	joinWindow = 30 * time.Minute
-	// An alert that is not repeated for silenceTimeout has lost its sender. A repetition is stored once per seenResolution.
-	silenceTimeout, seenResolution = 25 * time.Hour, time.Hour
 	// Alerts that would open more than maxOpenedCount incidents in stormWindow share one, for stormDuration.
 	maxOpenedCount             = 8
 	stormWindow, stormDuration = 5 * time.Minute, 15 * time.Minute
 
-	maxAlertCount    = 200 // Of an incident. The others count as one, overflowKey.
-	maxInstanceCount = 100 // Of the label sets that one alertState tracks.
+	maxAlertCount = 200 // Of the keys of an incident. The others count as one, overflowKey.
 )
 
 type alertKey struct{ name, service string }
@@ -37,78 +33,50 @@ func (k alertKey) String() string {
 type observation struct {
 	client.IncidentAlert
 	Fingerprint uint32 // Of its labels.
+	isPast      bool   // It fires, and the same request has its resolution.
 }
 
 func (o *observation) getKey() alertKey { return alertKey{o.Name, o.Service} }
 
-// alertState is the alerts of one key in an incident.
-type alertState struct {
-	client.IncidentAlert
-	// EndTimes has, by fingerprint, the end in Unix milliseconds, or zero while it fires. A change replaces the map.
-	EndTimes       map[uint32]int64
-	SeenAt         time.Time
-	IsInvestigated bool // Since it last began to fire.
+// findTrackingAlert returns the index of the episode that tracks the alerts of key, or -1, and the key of that.
+func (s *state) findTrackingAlert(key alertKey) (int, alertKey) {
+	index := s.findAlert(key)
+	if index >= 0 || len(s.Alerts) < maxAlertCount {
+		return index, key
+	}
+	if index = s.findAlert(overflowKey); index >= 0 {
+		return index, overflowKey
+	}
+	if latest, _ := s.splitAlerts(); len(latest) >= maxAlertCount {
+		key = overflowKey
+	}
+	return -1, key
 }
 
-func (a *alertState) getKey() alertKey { return alertKey{a.Name, a.Service} }
-
-func (a *alertState) isRecent(now time.Time) bool {
-	if a.EndsAt.IsZero() {
-		return now.Sub(a.SeenAt) < silenceTimeout
+// isClosedFor reports whether a person has closed s without knowing of the episode of source. Rules and Alertmanager
+// deliver an alert minutes after its start, so that time alone does not tell.
+func (s *state) isClosedFor(source *observation, now time.Time) bool {
+	if s.ClosedAt.IsZero() || !source.EndsAt.IsZero() {
+		return false
 	}
-	return now.Sub(a.SeenAt) < joinWindow
-}
-
-// applyObservation returns a with the state of source, and whether that differs.
-func (a alertState) applyObservation(source *observation, now time.Time) (_ alertState, isChanged bool) {
-	endMillis, isTracked := a.EndTimes[source.Fingerprint]
-	isFiring, wasFiring := source.EndsAt.IsZero(), isTracked && endMillis == 0
-	isDelayed := endMillis > source.StartsAt.UnixMilli() // Its resolution has overtaken it.
-	if isFiring && isDelayed || !isFiring && !wasFiring {
-		return a, false
+	index, _ := s.findTrackingAlert(source.getKey())
+	if index < 0 || source.StartsAt.After(s.ClosedAt) {
+		return true
 	}
-	endTimes := map[uint32]int64{}
-	maps.Copy(endTimes, a.EndTimes)
-	if !isTracked && len(endTimes) >= maxInstanceCount {
-		maps.DeleteFunc(endTimes, func(_ uint32, endMillis int64) bool { return endMillis != 0 })
-	}
-	if !isFiring {
-		endTimes[source.Fingerprint] = max(source.EndsAt.UnixMilli(), 1)
-	} else if isTracked || len(endTimes) < maxInstanceCount { // Otherwise a later repetition finds room.
-		endTimes[source.Fingerprint] = 0
-	}
-	if maps.Equal(endTimes, a.EndTimes) && now.Sub(a.SeenAt) < seenResolution {
-		return a, false
-	}
-	a.IsInvestigated = a.IsInvestigated && a.EndsAt.IsZero()
-	a.EndTimes, a.SeenAt, a.EndsAt = endTimes, now, time.Time{}
-	if times := slices.Collect(maps.Values(endTimes)); slices.Min(times) != 0 {
-		a.EndsAt = time.UnixMilli(slices.Max(times)).UTC()
-	}
-	return a, true
-}
-
-// findAlert returns the index of key in s.Alerts, or -1.
-func (s *state) findAlert(key alertKey) int {
-	for index := range s.Alerts {
-		if s.Alerts[index].getKey() == key {
-			return index
-		}
-	}
-	return -1
-}
-
-// isClosedBefore reports whether a person has closed s before the alert of source began.
-func (s *state) isClosedBefore(source *observation) bool {
-	return !s.ClosedAt.IsZero() && source.StartsAt.After(s.ClosedAt)
+	alert := &s.Alerts[index]
+	return alert.findEffect(source, now) == effectFiring && (!alert.isFiring() || alert.getKey() == overflowKey &&
+		!alert.hasInstance(source))
 }
 
 // acceptsNewAlert reports whether an alert whose key no incident has belongs to s.
 func (s *state) acceptsNewAlert(source *observation, now time.Time) bool {
 	if source.StartsAt.Before(s.StormEndsAt) {
-		return !s.isClosedBefore(source)
+		return !s.isClosedFor(source, now)
 	}
-	return s.ClosedAt.IsZero() && slices.ContainsFunc(s.Alerts, func(alert alertState) bool {
+	if !s.ClosedAt.IsZero() || source.Service == "" { // Alerts without a service have nothing in common.
+		return false
+	}
+	return slices.ContainsFunc(s.Alerts, func(alert alertState) bool {
 		return alert.Service == source.Service && alert.isRecent(now) && alert.StartsAt.Sub(source.StartsAt).Abs() < joinWindow
 	})
 }
@@ -138,19 +106,49 @@ func (t *transaction) recordAlerts(observations []observation) []int {
 		}
 	}
 	g.isStorm = len(isNewService) > maxOpenedCount
-	ids := make([]int, len(observations))
-	for index := range observations {
+	ids, untracked := make([]int, len(observations)), map[int][]observation{}
+	for _, index := range prepareObservations(observations) {
 		if current := g.chooseIncident(&observations[index]); current != nil {
-			ids[index] = current.ID
-			g.addObservation(current, observations[index])
+			if ids[index] = current.ID; !g.addObservation(current, observations[index]) {
+				untracked[current.ID] = append(untracked[current.ID], observations[index])
+			}
+		}
+	}
+	for id, remaining := range untracked { // If they still find no space, a later repetition does.
+		t.edit(t.active[id]).deleteResolvedInstances()
+		for _, source := range remaining {
+			g.addObservation(t.active[id], source)
 		}
 	}
 	return ids
 }
 
+// prepareObservations sets isPast and the missing texts, and returns the indexes in the order of their times.
+func prepareObservations(observations []observation) (indexes []int) {
+	isResolved, described := map[[2]int64]bool{}, map[alertKey]*observation{}
+	for index := range observations {
+		source := &observations[index]
+		if indexes = append(indexes, index); !source.EndsAt.IsZero() {
+			isResolved[[2]int64{int64(source.Fingerprint), source.StartsAt.UnixMilli()}] = true
+		} else if source.Labels != "" {
+			described[source.getKey()] = source
+		}
+	}
+	for index := range observations {
+		source := &observations[index]
+		source.isPast = isResolved[[2]int64{int64(source.Fingerprint), source.StartsAt.UnixMilli()}]
+		if other := described[source.getKey()]; other != nil && source.Labels == "" {
+			source.Labels, source.Summary, source.Query = other.Labels, other.Summary, other.Query
+		}
+	}
+	getTime := func(index int) time.Time { return cmp.Or(observations[index].EndsAt, observations[index].StartsAt) }
+	slices.SortStableFunc(indexes, func(a, b int) int { return getTime(a).Compare(getTime(b)) })
+	return indexes
+}
+
 func (g *grouping) chooseIncident(source *observation) *state {
 	current := g.active[g.idByKey[source.getKey()]]
-	if current != nil && (!current.isClosedBefore(source) || !source.EndsAt.IsZero()) {
+	if current != nil && !current.isClosedFor(source, g.now) {
 		return current
 	}
 	for _, id := range g.ids {
@@ -175,37 +173,52 @@ func (g *grouping) chooseIncident(source *observation) *state {
 	return current
 }
 
-func (g *grouping) addObservation(current *state, source observation) {
+// addObservation returns false if current has no space for the label set of source.
+func (g *grouping) addObservation(current *state, source observation) (isTracked bool) {
 	g.idByKey[source.getKey()] = current.ID
-	index := current.findAlert(source.getKey())
-	if index < 0 && len(current.Alerts) >= maxAlertCount {
-		source.IncidentAlert = client.IncidentAlert{Name: overflowKey.name, StartsAt: source.StartsAt, EndsAt: source.EndsAt}
-		index = current.findAlert(overflowKey)
+	index, key := current.findTrackingAlert(source.getKey())
+	if key == overflowKey {
+		source.IncidentAlert = client.IncidentAlert{Name: key.name, StartsAt: source.StartsAt, EndsAt: source.EndsAt}
 	}
-	previous := alertState{IncidentAlert: source.IncidentAlert}
+	var previous alertState
 	if index >= 0 {
-		previous = current.Alerts[index]
+		if previous = current.Alerts[index]; !current.canTrack(index, &source) {
+			return false
+		}
 	}
-	next, isChanged := previous.applyObservation(&source, g.now)
-	if !isChanged {
-		return
+	switch previous.findEffect(&source, g.now) {
+	case effectNone:
+	case effectDispute:
+		setEntry(&g.edit(current).Alerts[index].IsDisputed, source.Fingerprint, true)
+	case effectResolution:
+		g.edit(current).Alerts[index].resolveInstance(&source, g.now)
+	case effectFiring:
+		current = g.edit(current)
+		beginsToFire := index < 0 || !previous.isFiring()
+		if beginsToFire && (index < 0 || !source.StartsAt.Before(previous.EndsAt)) {
+			index = current.startEpisode(index, &source)
+		}
+		if current.Alerts[index].fireInstance(&source, g.now); beginsToFire && current.ClosedAt.IsZero() {
+			current.AttemptCount = 0
+			current.scheduleInvestigation(g.now)
+		}
 	}
-	if current = g.edit(current); index >= 0 {
-		current.Alerts[index] = next
-	} else {
-		current.Alerts = append(current.Alerts, next)
+	return true
+}
+
+// getCauseService returns "" unless the latest episode of s has a cause.
+func (s *state) getCauseService() string {
+	if s.Findings.Episode != s.Episode {
+		return ""
 	}
-	if beginsToFire := index < 0 || !previous.EndsAt.IsZero(); beginsToFire && current.ClosedAt.IsZero() {
-		current.AttemptCount = 0
-		current.scheduleInvestigation(g.now)
-	}
+	return s.Findings.CauseService
 }
 
 // mergeByCause merges current with another recent incident whose cause is in the same service. The one that a person has
 // edited remains, or else the older.
 func (t *transaction) mergeByCause(current *state) {
 	for _, other := range t.listActive() {
-		if other.ID == current.ID || other.Findings.CauseService != current.Findings.CauseService ||
+		if other.ID == current.ID || other.getCauseService() != current.getCauseService() ||
 			other.summarize().Status != client.IncidentOpen || other.CreatedAt.Sub(current.CreatedAt).Abs() > 2*joinWindow {
 			continue
 		}
@@ -213,20 +226,41 @@ func (t *transaction) mergeByCause(current *state) {
 		if len(source.Entries) > 0 || len(target.Entries) == 0 && source.ID < target.ID {
 			source, target = target, source
 		}
-		if len(source.Entries) == 0 && len(source.Alerts)+len(target.Alerts) <= 2*maxAlertCount {
+		sourceAlerts, _ := source.splitAlerts()
+		targetAlerts, _ := target.splitAlerts()
+		if len(source.Entries) == 0 && len(sourceAlerts)+len(targetAlerts) <= 2*maxAlertCount {
 			t.edit(target).absorbIncident(t.edit(source))
 			return
 		}
 	}
 }
 
+// absorbIncident also takes the title of source if that has the larger impact, unless a person has edited s.
 func (s *state) absorbIncident(source *state) {
-	for _, alert := range source.Alerts {
-		if index := s.findAlert(alert.getKey()); index < 0 {
+	latest, earlier := source.splitAlerts()
+	for _, alert := range latest {
+		alert.FollowsConfirmation = s.ConfirmedCause != ""
+		index := s.findAlert(alert.getKey())
+		if index < 0 {
 			s.Alerts = append(s.Alerts, alert)
-		} else if alert.SeenAt.After(s.Alerts[index].SeenAt) {
-			s.Alerts[index] = alert
+			continue
 		}
+		if alert.SeenAt.After(s.Alerts[index].SeenAt) {
+			s.Alerts[index], alert = alert, s.Alerts[index]
+		}
+		if !alert.isFiring() {
+			earlier = append(earlier, alert)
+		}
+	}
+	s.addEarlierEpisodes(earlier...)
+	s.OmittedEpisodeCount += source.OmittedEpisodeCount
+	if len(s.Entries) == 0 && s.StormEndsAt.IsZero() &&
+		source.Findings.getLargestImpact() > s.Findings.getLargestImpact() {
+		s.Title = source.Title
+	}
+	for _, added := range append(slices.Clip(source.OtherFindings), source.Findings) {
+		added.Episode += s.Episode - source.Episode
+		s.addFindings(added)
 	}
 	s.Reports = append(s.Reports, source.Reports[:min(len(source.Reports), max(maxReportCount/2-len(s.Reports), 0))]...)
 	s.StormEndsAt, s.DueAt = cmp.Or(source.StormEndsAt, s.StormEndsAt), cmp.Or(s.DueAt, source.DueAt)

@@ -20,7 +20,9 @@ func (t *transaction) advanceTime(duration time.Duration) {
 }
 
 func (t *transaction) newAlert(name, service string, fingerprint int) observation {
-	return observation{client.IncidentAlert{Name: name, Service: service, StartsAt: t.now}, uint32(fingerprint)}
+	return observation{
+		IncidentAlert: client.IncidentAlert{Name: name, Service: service, StartsAt: t.now}, Fingerprint: uint32(fingerprint),
+	}
 }
 
 func (t *transaction) resolveAlert(source observation) observation {
@@ -30,13 +32,15 @@ func (t *transaction) resolveAlert(source observation) observation {
 
 // investigateDue returns the number of investigations, which find a cause in causeService unless that is empty.
 func (t *transaction) investigateDue(causeService string) (count int) {
-	report := &client.Investigation{ID: t.now.String()}
-	if causeService != "" {
-		report.Causes = []client.Cause{{Service: causeService}}
-	}
 	for id := 1; id <= t.LastID; id++ {
 		if current := t.active[id]; current != nil && current.isDue(t.now) {
-			t.recordInvestigation(t.edit(current), current.Alerts, report)
+			result := current.newExamination()
+			result.report, result.findInput = &client.Investigation{ID: t.now.String()}, findTestInput
+			if causeService != "" {
+				result.report.Service = result.alerts[0].Service
+				result.report.Causes = []client.Cause{{Service: causeService, Summary: causeService}}
+			}
+			t.recordInvestigation(t.edit(current), result)
 			count++
 		}
 	}

@@ -22,7 +22,8 @@ const kindFinding, kindAlert, kindNote, kindCause, kindUpdate = "finding", "aler
 
 const maxReportCount = 50
 
-// state is the stored form of an incident. It is immutable once committed.
+// state is the stored form of an incident. It is immutable once committed. Release 0.5.0 drops the fields that it does
+// not know when it changes an incident, so each of those has a valid zero value.
 type state struct {
 	ID                   int
 	MergedInto           int `json:",omitempty"` // The incident that replaces it.
@@ -33,12 +34,17 @@ type state struct {
 	StormEndsAt          time.Time `json:",omitzero"` // It takes the alerts of any service that begin earlier.
 	ConfirmedCause       string
 	HeldSnapshot         string
+	EarlierHolds         []hold `json:",omitempty"`
 	Holder               string // Tells its hold from those of other incidents on the same snapshot.
 
 	Alerts   []alertState
 	Reports  []client.IncidentReport
 	Findings findings
 	Entries  []entry
+
+	// Episode counts the times that an alert has begun after all had ended.
+	Episode, OmittedEpisodeCount int        `json:",omitempty"`
+	OtherFindings                []findings `json:",omitempty"`
 
 	// DueAt is the time of the next investigation, or zero. AttemptCount counts those without a cause since the last new alert.
 	DueAt, InvestigatedAt time.Time `json:",omitzero"`
@@ -53,61 +59,12 @@ type entry struct {
 	RequestID string `json:",omitempty"`
 }
 
-type findings struct {
-	client.IncidentFindings
-	Events   []client.Event
-	IsManual bool // A person has added the report.
-}
-
-func (f *findings) getRank() (rank int) {
-	if f.CauseService != "" {
-		rank += 2
-	}
-	if f.IsManual {
-		rank++
-	}
-	return rank
-}
-
 // shortenText returns at most maxLength characters of text.
 func shortenText(text string, maxLength int) string {
 	if prefix := fmt.Sprintf("%.*s", maxLength, text); len(prefix) < len(text) {
 		return fmt.Sprintf("%.*s…", maxLength-1, text)
 	}
 	return text
-}
-
-func extractFindings(report *client.Investigation, isManual bool) findings {
-	const maxItemCount = 5
-	result := findings{IsManual: isManual, IncidentFindings: client.IncidentFindings{
-		Report: report.ID, Snapshot: report.Snapshot, Current: report.Current, Summary: report.Summary,
-	}}
-	limitItems := func(items []string) []string {
-		if len(items) <= maxItemCount {
-			return items
-		}
-		return append(items[:maxItemCount:maxItemCount], fmt.Sprintf("The report has %d more.", len(items)-maxItemCount))
-	}
-	for index, cause := range report.Causes {
-		if index == 0 {
-			result.Summary, result.CauseService, result.Probability = cause.Summary, cause.Service, cause.Probability
-			result.Detail, result.Events = cause.Detail, cause.Events[:min(len(cause.Events), 2*maxItemCount)]
-		} else {
-			result.OtherCauses = append(result.OtherCauses, cause.Summary)
-		}
-		for _, link := range cause.Chain {
-			if link.Role == client.RoleImpact {
-				result.Impact = append(result.Impact, link.Summary)
-			}
-		}
-	}
-	if len(result.Impact) == 0 {
-		for _, symptom := range report.Symptoms {
-			result.Impact = append(result.Impact, symptom.Summary)
-		}
-	}
-	result.Impact, result.OtherCauses, result.Gaps = limitItems(result.Impact), limitItems(result.OtherCauses), limitItems(report.Gaps)
-	return result
 }
 
 func (s *state) hasReport(id string) bool {
@@ -117,19 +74,12 @@ func (s *state) hasReport(id string) bool {
 	})
 }
 
-// addReport leaves half of the list of reports to people.
-func (s *state) addReport(report *client.Investigation, isManual bool, now time.Time) {
-	if added := extractFindings(report, isManual); added.getRank() >= s.Findings.getRank() {
-		s.Findings = added
-	}
-	if !s.hasReport(report.ID) && (isManual || len(s.Reports) < maxReportCount/2) {
-		s.Reports = append(s.Reports, client.IncidentReport{ID: report.ID, AddedAt: now, Service: report.Service, Verdict: report.Verdict})
-	}
-}
-
 func (s *state) clone() *state {
 	result := *s
 	result.Alerts, result.Reports, result.Entries = slices.Clone(s.Alerts), slices.Clip(s.Reports), slices.Clip(s.Entries)
+	for index := range s.Alerts {
+		result.Alerts[index] = s.Alerts[index].clone()
+	}
 	return &result
 }
 
@@ -142,39 +92,83 @@ func (s *state) summarize() client.IncidentSummary {
 	}
 	if !s.ClosedAt.IsZero() {
 		summary.Status = client.IncidentClosed
-	} else if len(s.Alerts) > 0 && !slices.ContainsFunc(s.Alerts, func(alert alertState) bool { return alert.EndsAt.IsZero() }) {
+	} else if len(s.Alerts) > 0 && !s.isFiring() {
 		summary.Status = client.IncidentResolved
 	}
 	return summary
 }
 
-// describe returns s without its held snapshot, whose expiry the catalog knows.
-func (s *state) describe() client.Incident {
-	const maxTimelineAlertCount = 10
-	result := client.Incident{
-		IncidentSummary: s.summarize(), Findings: s.Findings.IncidentFindings, Alerts: []client.IncidentAlert{},
-		Reports: append([]client.IncidentReport{}, s.Reports...), Timeline: []client.IncidentEvent{},
+// describe takes the result of listActiveHolds.
+func (s *state) describe(holds []hold) client.Incident {
+	describeFindings := func(source findings) client.IncidentFindings {
+		for _, entry := range holds {
+			if entry.Snapshot == source.Snapshot {
+				source.HeldUntil = entry.until
+			}
+		}
+		return source.IncidentFindings
 	}
+	result := client.Incident{
+		IncidentSummary: s.summarize(), Findings: describeFindings(s.Findings), Alerts: []client.IncidentAlert{},
+		Reports: append([]client.IncidentReport{}, s.Reports...), Timeline: s.buildTimeline(),
+	}
+	for _, other := range s.OtherFindings {
+		result.OtherFindings = append(result.OtherFindings, describeFindings(other))
+	}
+	if len(holds) > 0 {
+		result.HeldSnapshot, result.HeldUntil = holds[len(holds)-1].Snapshot, holds[len(holds)-1].until
+	}
+	latest, earlier := s.splitAlerts()
+	for _, alert := range latest {
+		result.Alerts = append(result.Alerts, alert.IncidentAlert)
+	}
+	slices.SortStableFunc(earlier, func(a, b alertState) int { return a.StartsAt.Compare(b.StartsAt) })
+	for _, alert := range earlier {
+		result.EarlierAlerts = append(result.EarlierAlerts, alert.IncidentAlert)
+	}
+	return result
+}
+
+func (s *state) buildTimeline() []client.IncidentEvent {
+	const maxKeyCount = 10
+	timeline := []client.IncidentEvent{}
 	addEvent := func(eventTime time.Time, kind, text string) {
 		if !eventTime.IsZero() {
-			result.Timeline = append(result.Timeline, client.IncidentEvent{Time: eventTime, Kind: kind, Text: text})
+			timeline = append(timeline, client.IncidentEvent{Time: eventTime, Kind: kind, Text: text})
 		}
 	}
-	for _, event := range s.Findings.Events {
-		addEvent(event.Time, kindFinding, event.Summary)
+	for _, source := range append([]findings{s.Findings}, s.OtherFindings...) {
+		for _, event := range source.Events {
+			// Reports on one fault can date its events differently.
+			if !slices.ContainsFunc(timeline, func(other client.IncidentEvent) bool {
+				return other.Text == event.Summary && other.Time.Sub(event.Time).Abs() < time.Minute
+			}) {
+				addEvent(event.Time, kindFinding, event.Summary)
+			}
+		}
 	}
-	for index, alert := range s.Alerts {
-		if result.Alerts = append(result.Alerts, alert.IncidentAlert); index < maxTimelineAlertCount {
+	latest, earlier := s.splitAlerts()
+	isListed := map[alertKey]bool{}
+	for _, alert := range latest[:min(len(latest), maxKeyCount)] {
+		isListed[alert.getKey()] = true
+	}
+	if s.OmittedEpisodeCount > 0 && len(earlier) > 0 {
+		addEvent(earlier[0].StartsAt, kindAlert, fmt.Sprintf("Earlier firings are omitted: %d.", s.OmittedEpisodeCount))
+	}
+	for _, alert := range append(earlier, latest...) {
+		if isListed[alert.getKey()] {
 			addEvent(alert.StartsAt, kindAlert, alert.getKey().String()+" fires.")
 			addEvent(alert.EndsAt, kindAlert, alert.getKey().String()+" is resolved.")
 		}
 	}
-	if furtherCount := len(s.Alerts) - maxTimelineAlertCount; furtherCount > 0 {
-		addEvent(s.Alerts[maxTimelineAlertCount].StartsAt, kindAlert, fmt.Sprintf("Further alerts follow: %d.", furtherCount))
+	if furtherCount := len(latest) - maxKeyCount; furtherCount > 0 {
+		addEvent(latest[maxKeyCount].StartsAt, kindAlert, fmt.Sprintf("Further alerts follow: %d.", furtherCount))
 	}
 	for _, current := range s.Entries {
-		result.Timeline = append(result.Timeline, current.IncidentEvent)
+		timeline = append(timeline, current.IncidentEvent)
 	}
-	slices.SortStableFunc(result.Timeline, func(a, b client.IncidentEvent) int { return cmp.Compare(a.Time.UnixMilli(), b.Time.UnixMilli()) })
-	return result
+	slices.SortStableFunc(timeline, func(a, b client.IncidentEvent) int {
+		return cmp.Compare(a.Time.UnixMilli(), b.Time.UnixMilli())
+	})
+	return timeline
 }

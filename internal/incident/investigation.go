@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/ruler"
 )
 
 const (
@@ -61,17 +63,19 @@ func (s *tenantStore) runJob(running *job, subject *state) {
 		delete(s.jobs, subject.ID)
 		close(running.done)
 	}()
-	alerts := slices.DeleteFunc(slices.Clone(subject.Alerts), func(alert alertState) bool { return alert.IsInvestigated })
-	if len(alerts) == 0 {
-		alerts = subject.Alerts
-	}
-	if running.report, running.err = s.investigateAlerts(subject, alerts); running.err != nil {
+	result := subject.newExamination()
+	result.findInput = s.findConditionInput
+	running.err = s.investigateAlerts(subject, result)
+	if running.report = result.report; running.err != nil {
 		s.options.Logger.Warn("the investigation of an incident failed", "tenant", s.tenant, "incident", subject.ID, "error", running.err)
 	}
 	if _, err := s.commit(s.ctx, func(ctx context.Context, t *transaction) error {
 		current, err := s.resolveIncident(ctx, &t.version, subject.ID)
 		if err == nil {
-			t.recordInvestigation(t.edit(current), alerts, running.report)
+			if current.ID != subject.ID { // It has been merged.
+				result.episode = current.Episode
+			}
+			t.recordInvestigation(t.edit(current), result)
 		}
 		return err
 	}); err != nil { // It is still due, and runs again after the next notification.
@@ -79,44 +83,68 @@ func (s *tenantStore) runJob(running *job, subject *state) {
 	}
 }
 
-// recordInvestigation takes a nil report for a failure.
-func (t *transaction) recordInvestigation(current *state, alerts []alertState, report *client.Investigation) {
-	for _, alert := range alerts {
-		if index := current.findAlert(alert.getKey()); index >= 0 {
-			current.Alerts[index].IsInvestigated = true
+func (s *tenantStore) findConditionInput(query string) ruler.ConditionInput {
+	return s.options.Ruler.FindConditionInput(s.tenant, query)
+}
+
+// lacksCause reports whether another investigation can change the annotation of alert.
+func lacksCause(alert alertState) bool {
+	return alert.isFiring() && !alert.HasCause && alert.getKey() != overflowKey
+}
+
+// newExamination takes the alerts that have not been investigated, or else those that lack a cause, or else all. A
+// request names only one condition, so each repetition starts with another alert.
+func (s *state) newExamination() *examination {
+	latest, _ := s.splitAlerts()
+	alerts := slices.DeleteFunc(slices.Clone(latest), func(alert alertState) bool { return alert.IsInvestigated })
+	if len(alerts) == 0 {
+		alerts = slices.DeleteFunc(slices.Clone(latest), func(alert alertState) bool { return !lacksCause(alert) })
+	}
+	if len(alerts) == 0 {
+		alerts = latest
+	}
+	first := s.AttemptCount % max(len(alerts), 1)
+	return &examination{alerts: slices.Concat(alerts[first:], alerts[:first]), episode: s.Episode}
+}
+
+func (t *transaction) recordInvestigation(current *state, result *examination) {
+	for index := range result.alerts {
+		if episode := current.findEpisode(&result.alerts[index]); episode != nil {
+			episode.IsInvestigated, episode.Cause = true, cmp.Or(episode.Cause, failureText)
 		}
 	}
-	if report != nil {
-		current.addReport(report, false, t.now)
+	if result.report != nil {
+		current.addReport(result, t.now)
 	}
 	current.InvestigatedAt, current.DueAt = t.now, time.Time{}
-	hasCause := current.Findings.CauseService != ""
 	switch {
 	case !current.ClosedAt.IsZero():
 		return
 	case slices.ContainsFunc(current.Alerts, func(alert alertState) bool { return !alert.IsInvestigated }):
 		current.scheduleInvestigation(t.now)
-	case !hasCause && current.AttemptCount+1 < maxAttemptCount && current.summarize().Status == client.IncidentOpen:
+	case current.AttemptCount+1 < maxAttemptCount && slices.ContainsFunc(current.Alerts, lacksCause):
 		current.AttemptCount++
 		current.scheduleInvestigation(t.now)
 	}
-	if hasCause {
+	if current.getCauseService() != "" {
 		t.mergeByCause(current)
 	}
 }
 
-func (s *tenantStore) investigateAlerts(subject *state, alerts []alertState) (_ *client.Investigation, err error) {
+// investigateAlerts sets the report and the condition of result.
+func (s *tenantStore) investigateAlerts(subject *state, result *examination) (err error) {
 	defer admission.RecoverPanic(&err)
 	ctx, finish := s.startWork(s.tenant, jobTimeout)
 	defer finish()
 	if err := s.tenantJobSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return err
 	}
 	defer s.tenantJobSlots.Release(1)
 	if err := s.jobSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return err
 	}
 	defer s.jobSlots.Release(1)
+	alerts := result.alerts
 	request := investigate.Request{Service: alerts[0].Service, BaselineOffset: subject.BaselineOffset}
 	for _, alert := range alerts {
 		if request.Alerts = append(request.Alerts, alert.Name); alert.Service != request.Service || alert.StartsAt.Before(subject.StormEndsAt) {
@@ -134,11 +162,12 @@ func (s *tenantStore) investigateAlerts(subject *state, alerts []alertState) (_ 
 			s.options.Logger.Debug("the condition of an alert is only partly known", "tenant", s.tenant, "alert", alert.Name, "error", err)
 		}
 		if request.Condition == "" || !condition.Symptom.IsZero() {
-			request.Symptom, request.Condition = condition.Symptom, condition.Description
+			request.Symptom, request.Condition, result.condition = condition.Symptom, condition.Description, alert.Query
 		}
 	}
-	return s.decodeReport(s.options.Investigations.Investigate(auth.WithKeyID(ctx, subject.PinCreator), s.tenant,
-		request))
+	ctx = auth.WithKeyID(ctx, subject.PinCreator)
+	result.report, err = s.decodeReport(s.options.Investigations.Investigate(ctx, s.tenant, request))
+	return err
 }
 
 func listDistinct(names []string) []string {

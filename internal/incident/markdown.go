@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
@@ -40,19 +41,33 @@ func (s *Service) FormatMarkdown(tenant string, source *client.Incident) []byte 
 				formatLink("investigations/"+other.ID, nil))
 		}
 	}
-	if source.HeldSnapshot != "" {
-		page.WriteLine("- [The records of its snapshot](%s), which is held until %s",
-			formatLink("logs", url.Values{
-				"snapshot": {source.HeldSnapshot}, "start": {source.Findings.Current.Start.Format(time.RFC3339)},
-				"end": {source.Findings.Current.End.Format(time.RFC3339)},
-			}), source.HeldUntil)
+	for _, held := range listHeldFindings(source) {
+		parameters := url.Values{"snapshot": {held.Snapshot}}
+		if !held.Current.IsZero() {
+			parameters.Set("start", held.Current.Start.Format(time.RFC3339))
+			parameters.Set("end", held.Current.End.Format(time.RFC3339))
+		}
+		page.WriteLine("- [The records of its snapshot](%s), which is held until %s", formatLink("logs", parameters),
+			held.HeldUntil)
 	}
 	return page.Bytes()
 }
 
+// listHeldFindings returns one element for each held snapshot of source.
+func listHeldFindings(source *client.Incident) (held []client.IncidentFindings) {
+	lastHold := client.IncidentFindings{Snapshot: source.HeldSnapshot, HeldUntil: source.HeldUntil}
+	candidates, isListed := append([]client.IncidentFindings{source.Findings}, source.OtherFindings...), map[string]bool{}
+	for _, candidate := range append(candidates, lastHold) {
+		if !candidate.HeldUntil.IsZero() && !isListed[candidate.Snapshot] {
+			held, isListed[candidate.Snapshot] = append(held, candidate), true
+		}
+	}
+	return held
+}
+
 func writeImpact(page *report.MarkdownWriter, source *client.Incident) {
 	const maxSummaryCount = 3
-	impact := source.Findings.Impact
+	impact := slices.Clip(source.Findings.Impact)
 	for _, alert := range source.Alerts[:min(len(source.Alerts), maxSummaryCount)] {
 		if alert.Summary != "" {
 			impact = append(impact, alertKey{alert.Name, alert.Service}.String()+": "+alert.Summary)
@@ -72,12 +87,22 @@ func writeCause(page *report.MarkdownWriter, source *client.Incident) {
 		page.WriteLine("Nobody has confirmed a cause.")
 	}
 	if source.Findings.Report != "" {
-		page.WriteLine("\n**Investigation:** %s", describeLikelyCause(source.Findings))
+		page.WriteLine("\n**Investigation:** %s", describeLikelyCause(source.Findings.Summary, source.Findings.Probability))
 	}
 	if source.Findings.Detail != "" {
 		page.WriteLine("\n> %s", source.Findings.Detail)
 	}
 	for _, summary := range source.Findings.OtherCauses {
-		page.WriteLine("\n**Also:** %s", summary)
+		isOfAlerts := func(other client.IncidentFindings) bool { return other.Summary == summary }
+		if !slices.ContainsFunc(source.OtherFindings, isOfAlerts) {
+			page.WriteLine("\n**Also:** %s", summary)
+		}
+	}
+	for _, other := range source.OtherFindings {
+		page.WriteLine("\n**From %s to %s:** %s", other.Current.Start, other.Current.End,
+			describeLikelyCause(other.Summary, other.Probability))
+		for _, summary := range other.Impact {
+			page.WriteLine("- %s", summary)
+		}
 	}
 }

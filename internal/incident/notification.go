@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/investigate"
@@ -34,15 +33,18 @@ type notifyRequest struct {
 }
 
 type notifyResponse struct {
-	IDs      []int           // Of each observation's incident before any merge, or zero.
-	Outcomes map[int]outcome // By those IDs.
+	// IDs has, for each observation, its key in Outcomes, or zero if it belongs to no incident. Release 0.5.0 uses the
+	// IDs of the incidents.
+	IDs      []int
+	Outcomes map[int]outcome
 }
 
+// outcome is the state of the alerts of one key.
 type outcome struct {
 	ID        int
 	Report    string
 	Cause     string
-	IsPending bool // An investigation is running.
+	IsPending bool // An investigation is running, or the alerts still wait for their first.
 }
 
 func (s *tenantStore) recordNotification(ctx context.Context, request notifyRequest) (notifyResponse, error) {
@@ -76,19 +78,30 @@ func (s *tenantStore) recordNotification(ctx context.Context, request notifyRequ
 	if err != nil {
 		return notifyResponse{}, err
 	}
-	response := notifyResponse{ids, map[int]outcome{}}
-	for _, id := range ids {
-		if _, exists := response.Outcomes[id]; id == 0 || exists {
+	return s.listOutcomes(ctx, request.Observations, ids, reports)
+}
+
+// listOutcomes takes the results of recordAlerts and awaitJobs.
+func (s *tenantStore) listOutcomes(
+	ctx context.Context, observations []observation, ids []int, reports map[int]string,
+) (_ notifyResponse, err error) {
+	response := notifyResponse{make([]int, len(ids)), map[int]outcome{}}
+	states, numbers := map[int]*state{}, map[outcome]int{}
+	for index, id := range ids {
+		if id == 0 {
 			continue
 		}
-		current, err := s.readState(ctx, id)
-		if err != nil {
-			return notifyResponse{}, err
+		if states[id] == nil {
+			if states[id], err = s.readState(ctx, id); err != nil {
+				return notifyResponse{}, err
+			}
 		}
-		response.Outcomes[id] = outcome{
-			ID: current.ID, Report: cmp.Or(reports[id], current.Findings.Report), Cause: current.describeCause(),
-			IsPending: current.isDue(s.getTime()),
-		}
+		result := outcome{ID: states[id].ID}
+		result.Cause, result.Report = states[id].describeCause(observations[index].getKey())
+		result.Report = cmp.Or(reports[id], result.Report)
+		result.IsPending = states[id].isDue(s.getTime()) || result.Cause == unfinishedText && !states[id].DueAt.IsZero()
+		numbers[result] = cmp.Or(numbers[result], len(numbers)+1)
+		response.IDs[index], response.Outcomes[numbers[result]] = numbers[result], result
 	}
 	return response, nil
 }
@@ -116,29 +129,6 @@ func (s *tenantStore) awaitJobs(ctx context.Context, isAwaited map[int]bool, nee
 		}
 	}
 	return reports, nil
-}
-
-// describeCause returns the annotation of a notification.
-func (s *state) describeCause() string {
-	switch {
-	case s.ConfirmedCause != "":
-		return "Confirmed: " + shortenText(s.ConfirmedCause, maxSummaryLength)
-	case s.Findings.CauseService != "":
-		return describeLikelyCause(s.Findings.IncidentFindings)
-	case s.Findings.Report != "":
-		return "No cause was found."
-	case s.InvestigatedAt.IsZero():
-		return "The investigation has not finished."
-	default:
-		return "The investigation failed."
-	}
-}
-
-func describeLikelyCause(source client.IncidentFindings) string {
-	if source.Probability == 0 { // A report that 0.4.0 stored has none.
-		return source.Summary
-	}
-	return fmt.Sprintf("%s (%.0f%% probable)", source.Summary, 100*source.Probability)
 }
 
 // needsIncident is false for an alert whose severity is none or info.
@@ -260,7 +250,7 @@ func (s *Service) convertAlerts(
 	observations, now := make([]observation, len(alerts)), s.getTime()
 	// An alert of a rule keeps its fingerprint when Alertmanager sends it back.
 	ignoredLabels := slices.AppendSeq([]string{ruler.TenantLabel}, maps.Keys(s.options.Config.Rules.ExternalLabels))
-	isDescribed := map[alertKey]bool{}
+	describedStarts := map[alertKey][]time.Time{} // The other alerts of a key get their texts from prepareObservations.
 	for index, alert := range alerts {
 		source, identity := &observations[index], labels.NewBuilder(labels.FromMap(alert.Labels)).Del(ignoredLabels...)
 		source.Name, source.Fingerprint = shortenText(cmp.Or(alert.Labels[labels.AlertName], "unnamed"), maxTitleLength), uint32(identity.Labels().Hash())
@@ -273,8 +263,11 @@ func (s *Service) convertAlerts(
 		if !source.EndsAt.IsZero() && (source.EndsAt.Unix() <= 0 || source.EndsAt.After(now)) {
 			source.EndsAt = now
 		}
-		if source.EndsAt.IsZero() && !isDescribed[source.getKey()] {
-			isDescribed[source.getKey()], source.Query = true, shortenText(strings.TrimSpace(alert.Query), maxQueryLength)
+		const maxDescribedCount = 10
+		if starts := describedStarts[source.getKey()]; source.EndsAt.IsZero() && len(starts) < maxDescribedCount &&
+			!slices.ContainsFunc(starts, source.StartsAt.Equal) {
+			describedStarts[source.getKey()] = append(starts, source.StartsAt)
+			source.Query = shortenText(strings.TrimSpace(alert.Query), maxQueryLength)
 			source.Labels = shortenText(identity.Del(labels.AlertName).Labels().String(), maxSummaryLength)
 			source.Summary = shortenText(cmp.Or(alert.Annotations["summary"], alert.Annotations["description"]), maxSummaryLength)
 		}

@@ -43,19 +43,7 @@ func (s *tenantStore) getIncident(ctx context.Context, id int) (client.Incident,
 	if err != nil {
 		return client.Incident{}, err
 	}
-	return s.describeWithHold(current), nil
-}
-
-func (s *tenantStore) describeWithHold(current *state) client.Incident {
-	result, catalogState := current.describe(), s.options.Control.State()
-	reference, err := catalogState.ParseSnapshotID(s.tenant, current.HeldSnapshot)
-	if err != nil || !catalogState.IsPinExtended(s.tenant, reference, current.Holder) {
-		return result
-	}
-	if snapshot, err := catalogState.GetSnapshot(s.tenant, reference); err == nil {
-		result.HeldSnapshot, result.HeldUntil = current.HeldSnapshot, model.Time(snapshot.ExpiresAt).UTC()
-	}
-	return result
+	return current.describe(s.listActiveHolds(current)), nil
 }
 
 func (s *tenantStore) listIncidents(ctx context.Context, request listRequest) ([]client.IncidentSummary, error) {

@@ -3,8 +3,6 @@ package incident
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/ruler"
 )
 
 const (
@@ -29,6 +28,7 @@ type updateRequest struct {
 	HoldDuration time.Duration
 
 	report               *client.Investigation
+	findInput            func(query string) ruler.ConditionInput
 	heldSnapshot, holder string
 }
 
@@ -81,7 +81,7 @@ func (r *updateRequest) normalize() (err error) {
 }
 
 func (s *tenantStore) updateIncident(ctx context.Context, request updateRequest) (_ client.Incident, err error) {
-	if request.Report != "" {
+	if request.findInput = s.findConditionInput; request.Report != "" {
 		if request.report, err = s.decodeReport(s.options.Investigations.Results.Get(ctx, s.tenant,
 			request.Report)); err != nil {
 			return client.Incident{}, err
@@ -99,40 +99,16 @@ func (s *tenantStore) updateIncident(ctx context.Context, request updateRequest)
 	}); err != nil {
 		return client.Incident{}, err
 	}
-	return s.describeWithHold(updated), nil
+	return updated.describe(s.listActiveHolds(updated)), nil
 }
 
-// holdSnapshot changes the catalog, and sets request.heldSnapshot. An incident keeps a snapshot that it already holds.
-func (s *tenantStore) holdSnapshot(ctx context.Context, request *updateRequest) (err error) {
-	current := &state{}
-	if request.ID != 0 {
-		if current, err = s.readState(ctx, request.ID); err != nil {
-			return err
-		}
+// addReport does nothing without r.report.
+func (r *updateRequest) addReport(current *state, now time.Time) {
+	if latest, _ := current.splitAlerts(); r.report != nil {
+		current.addReport(&examination{
+			alerts: latest, episode: current.Episode, report: r.report, isManual: true, findInput: r.findInput,
+		}, now)
 	}
-	if request.isAppliedTo(current) {
-		return nil
-	}
-	if err := request.checkLimits(current); err != nil {
-		return err
-	}
-	if current = current.clone(); request.report != nil {
-		current.addReport(request.report, true, time.Time{})
-	}
-	id := s.describeWithHold(current).HeldSnapshot
-	if request.HoldDuration > 0 {
-		id = cmp.Or(id, current.Findings.Snapshot)
-		if request.heldSnapshot = id; id == "" {
-			return model.Errorf(model.CodeConflict, "the incident has no report whose snapshot it could hold")
-		}
-	} else if id == "" {
-		return nil
-	}
-	if request.holder = cmp.Or(current.Holder, fmt.Sprint("incident ", request.ID)); request.ID == 0 { // It has no ID yet.
-		request.holder = "request " + cmp.Or(request.RequestID, rand.Text())
-	}
-	return s.options.Control.ExtendPin(ctx, s.tenant, id, request.holder, request.HoldDuration,
-		s.options.Config.GetTenant(s.tenant).MaxHeldSnapshots)
 }
 
 func (r *updateRequest) isAppliedTo(current *state) bool {
@@ -187,7 +163,7 @@ func (r *updateRequest) changeState(current *state, now time.Time) {
 		addEntry(kindUpdate, "Changed the title to: "+r.Title)
 	}
 	if r.report != nil {
-		current.addReport(r.report, true, now)
+		r.addReport(current, now)
 		addEntry(kindUpdate, "Added a report on "+cmp.Or(r.report.Service, "all services")+".")
 	}
 	headline, _, _ := strings.Cut(current.Findings.Summary, ". ")
@@ -197,14 +173,13 @@ func (r *updateRequest) changeState(current *state, now time.Time) {
 	}
 	if r.ConfirmedCause != "" {
 		current.ConfirmedCause = r.ConfirmedCause
+		for index := range current.Alerts {
+			current.Alerts[index].FollowsConfirmation = false
+		}
 		addEntry(kindCause, "Confirmed the cause: "+r.ConfirmedCause)
 	}
 	if r.Hold != "" {
-		if current.HeldSnapshot, current.Holder = r.heldSnapshot, r.holder; r.HoldDuration > 0 {
-			addEntry(kindUpdate, "Held the snapshot for "+r.Hold+".")
-		} else {
-			addEntry(kindUpdate, "Ended the hold on the snapshot.")
-		}
+		addEntry(kindUpdate, r.applyHold(current))
 	}
 	switch r.Status {
 	case client.IncidentClosed:

@@ -61,6 +61,33 @@ func (s *Service) ExamineCondition(ctx context.Context, tenant, service, text st
 	return result, err
 }
 
+// ConditionInput is what the first selector of a condition reads, followed through recording rules.
+type ConditionInput struct {
+	Metric   string // Its PromQL name, if it has one.
+	IsLogs   bool
+	Services []string // Nil if it accepts any.
+}
+
+// FindConditionInput returns zero for a text that is invalid or selects nothing.
+func (s *Service) FindConditionInput(tenant, text string) ConditionInput {
+	expression, err := rulefile.ParseExpression(text, s.options.PromQL.GetParser())
+	if err != nil {
+		return ConditionInput{}
+	}
+	inputs := s.getRuleSet(tenant).listInputs(&rulefile.Rule{Expression: expression})
+	if len(inputs) == 0 {
+		return ConditionInput{}
+	}
+	first := inputs[0]
+	return ConditionInput{first.GetRequiredValue(nameLabel), first.Signal == model.Logs, listSelectedServices(first)}
+}
+
+// CanRead reports whether i.Metric is storedName, apart from its separators and suffixes.
+func (i ConditionInput) CanRead(storedName string) bool {
+	words, storedWords := wordPattern.FindAllString(i.Metric, -1), wordPattern.FindAllString(storedName, -1)
+	return len(storedWords) > 0 && slices.Equal(words[:min(len(words), len(storedWords))], storedWords)
+}
+
 // newMetricSymptom returns the change of selector that moves its rule in direction, by minRatio.
 func newMetricSymptom(storedName string, selector rulefile.Selector, direction rulefile.Direction, minRatio float64) client.NamedSymptom {
 	symptom := client.NamedSymptom{Metric: storedName}

@@ -136,13 +136,19 @@ interface IncidentSummary {
   likely_cause?: string;
   confirmed_cause?: string;
 }
+interface IncidentAlert {
+  name: string; service?: string; labels: string; summary?: string; starts_at: string; ends_at?: string; cause?: string;
+}
+interface IncidentFindings {
+  report: string; snapshot: string; summary: string; probability?: number; detail?: string; other_causes?: string[];
+  impact?: string[]; gaps?: string[]; current: TimeWindow; held_until?: string;
+}
 interface Incident extends IncidentSummary {
-  alerts: { name: string; service?: string; labels: string; summary?: string; starts_at: string; ends_at?: string }[];
+  alerts: IncidentAlert[];
+  earlier_alerts?: IncidentAlert[];
   reports: { id: string; added_at: string; service?: string; verdict: string }[];
-  findings?: {
-    report: string; summary: string; probability?: number; detail?: string; other_causes?: string[]; impact?: string[];
-    gaps?: string[]; current: TimeWindow;
-  };
+  findings?: IncidentFindings;
+  other_findings?: IncidentFindings[];
   timeline: { time: string; kind: string; author?: string; text: string }[];
   held_snapshot?: string;
   held_until?: string;

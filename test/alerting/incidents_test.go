@@ -120,6 +120,50 @@ func TestAlertCarriesItsCauseAndBecomesAnExportedIncident(t *testing.T) {
 	expectText(t, runCommand(t, cluster, "", secondHold...), "\n2 ")
 }
 
+// checkUnrelatedAlert needs the incident of voucherCondition, with its cause.
+func checkUnrelatedAlert(t *testing.T, store *client.Client) {
+	_, err := sendWebhook(t.Context(), store, map[string]any{
+		"labels":       map[string]string{"alertname": "CertificateExpiring", "job": "wallet"},
+		"generatorURL": "https://prometheus.example/graph?g0.expr=" + url.QueryEscape("certificate_days_left < 7"),
+	})
+	requireSuccess(t, err)
+	incident, err := store.GetIncident(t.Context(), 1)
+	requireSuccess(t, err)
+	if len(incident.Alerts) != 2 || !strings.Contains(incident.Alerts[0].Cause, "bank-1") ||
+		strings.Contains(incident.Alerts[1].Cause, "bank-1") {
+		t.Errorf("alerts=%+v, expected the cause only for the first", incident.Alerts)
+	}
+}
+
+func checkHoldsOfTwoReports(t *testing.T, store *client.Client) {
+	incident, err := store.CreateIncident(t.Context(), client.IncidentUpdate{Title: "Two reports"})
+	requireSuccess(t, err)
+	var snapshots []string
+	for _, step := range []struct {
+		addsReport   bool
+		hold         string
+		expectedDays []int
+	}{{true, "7d", []int{7}}, {true, "1d", []int{7, 1}}, {false, "9d", []int{9, 9}}, {false, "0s", []int{0, 0}}} {
+		update := client.IncidentUpdate{Hold: step.hold}
+		if step.addsReport {
+			report, err := store.Investigate(t.Context(), client.InvestigationRequest{Service: "wallet"})
+			requireSuccess(t, err)
+			update.Report, snapshots = report.ID, append(snapshots, report.Snapshot)
+		}
+		_, err = store.UpdateIncident(t.Context(), incident.ID, update)
+		requireSuccess(t, err)
+		var actualDays []int
+		for _, id := range snapshots {
+			snapshot, err := store.GetSnapshot(t.Context(), id)
+			requireSuccess(t, err)
+			actualDays = append(actualDays, int((time.Until(snapshot.ExpiresAt)+time.Hour)/(24*time.Hour)))
+		}
+		if !slices.Equal(actualDays, step.expectedDays) {
+			t.Errorf("after hold=%s the snapshots last for days=%v, expected %v", step.hold, actualDays, step.expectedDays)
+		}
+	}
+}
+
 func TestRepeatedNotificationsShareOneIncidentAndReport(t *testing.T) {
 	t.Parallel()
 	cluster, store := startCluster(t, "")
@@ -139,6 +183,10 @@ func TestRepeatedNotificationsShareOneIncidentAndReport(t *testing.T) {
 		}
 	}
 	expectText(t, receipts[0].Investigations[0].Summary, "bank-1")
+	explained := receipts[0].Investigations[0].Causes[0].Explains
+	expectText(t, fmt.Sprintf("%+v", explained), "Metric:vouchers_total IsNamed:true")
+	checkUnrelatedAlert(t, store)
+	checkHoldsOfTwoReports(t, store)
 
 	for _, label := range [][2]string{{"severity", "none"}, {"severity", "Info"}, {"epochstore_tenant", "other"}} {
 		receipt, err := sendWebhook(t.Context(), store, map[string]any{

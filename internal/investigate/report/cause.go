@@ -40,6 +40,7 @@ type PlanOptions struct {
 	Windows callgraph.Windows // Those of the result.
 	// CanQueryEvents and CanQueryOutcomes are false while nodes of 0.4.0 can run.
 	CanQueryEvents, CanQueryOutcomes bool
+	ListsExplained                   bool // See client.Cause.Explains.
 }
 
 // PlanCause returns the queries for diagnosis. Unless isDetailed, they show only the fault itself.
@@ -139,7 +140,7 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 		Probability: roundProbability(d.Probability), Score: roundProbability(d.Probability), Alternatives: listAlternatives(d),
 		Path:  p.findPath(),
 		Onset: model.Time(getOnsetTime(p.scope, symptom)).UTC(), AlreadyPresent: !symptom.HasOnset,
-		Detail: p.findDetail(), Events: p.listEvents(), Figures: []Figure{},
+		Detail: p.findDetail(), Events: p.listEvents(), Figures: []Figure{}, Explains: p.listExplained(),
 	}
 	if p.example != nil {
 		cause.ExampleTraceID = p.example.GetTraceID()

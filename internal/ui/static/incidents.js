@@ -76,23 +76,39 @@ function createParagraphs(sentences) {
   return sentences?.map((sentence) => createElement("p", {}, sentence));
 }
 
+/** @param {string} [snapshot] @param {string} [until] @param {TimeWindow} [window] @returns {Child} */
+function createHoldNote(snapshot, until, window) {
+  return until && createNote(
+    createLink(buildLink("logs", { snapshot, ...window }), "The snapshot"), ` is held until ${formatTime(until)}.`);
+}
+
+/** @param {IncidentFindings} findings @returns {Child} */
+function createFindings({ probability, summary, detail, report, snapshot, held_until, current }) {
+  return [
+    createElement("p", {}, probability !== undefined &&
+      createBadge(`${formatQuantity(probability, "ratio")} probable`), ` ${summary}`),
+    detail && createElement("pre", { className: "detail" }, detail),
+    createLink(buildLink(`investigations/${encodeURIComponent(report)}`), "Charts and evidence"),
+    createHoldNote(snapshot, held_until, current),
+  ];
+}
+
 /** @param {Incident} incident @returns {HTMLElement} */
-function createCause({ confirmed_cause, findings, held_snapshot, held_until }) {
+function createCause({ confirmed_cause, findings, other_findings = [], held_snapshot, held_until }) {
   return createCard("Cause",
     confirmed_cause
       ? createElement("p", {}, createBadge("confirmed"), " ", createElement("strong", {}, confirmed_cause))
       : createNote("Nobody has confirmed a cause."),
     findings && [
-      createElement("p", {}, findings.probability !== undefined &&
-        createBadge(`${formatQuantity(findings.probability, "ratio")} probable`), ` ${findings.summary}`),
-      findings.detail && createElement("pre", { className: "detail" }, findings.detail),
-      createLink(buildLink(`investigations/${encodeURIComponent(findings.report)}`), "Charts and evidence"),
+      createFindings(findings),
       createSection("Further causes", createParagraphs(findings.other_causes)),
       createSection("What could not be seen", createParagraphs(findings.gaps)),
     ],
-    held_until && createNote(
-      createLink(buildLink("logs", { snapshot: held_snapshot, ...findings?.current }), "The snapshot"),
-      ` is held until ${formatTime(held_until)}.`));
+    other_findings.map((other) => createSection(
+      `From ${formatTime(other.current.start)} to ${formatTime(other.current.end)}`,
+      [createFindings(other), createParagraphs(other.impact)])),
+    ![findings, ...other_findings].some((other) => other?.snapshot === held_snapshot) &&
+      createHoldNote(held_snapshot, held_until));
 }
 
 /** @param {string} id @returns {Promise<Child>} */
@@ -100,9 +116,11 @@ async function loadIncident(id) {
   /** @type {Incident} */
   const incident = await fetchJSON(`incidents/${encodeURIComponent(id)}`);
   const exportPage = () => downloadFile(`incidents/${incident.id}/markdown`, `incident-${incident.id}.md`).catch(alert);
-  const alerts = incident.alerts.map(({ name, service, starts_at, ends_at, summary, labels }) => [
+  const alerts = [...incident.earlier_alerts ?? [], ...incident.alerts].map(({
+    name, service, starts_at, ends_at, summary, labels, cause,
+  }) => [
     formatTime(starts_at), name, service, createBadge(ends_at ? "resolved" : "firing"),
-    summary ?? createElement("code", {}, labels),
+    summary ?? createElement("code", {}, labels), cause?.split(". ")[0],
   ]);
   const reports = incident.reports.map((report) => [
     createLink(buildLink(`investigations/${encodeURIComponent(report.id)}`), formatTime(report.added_at)),
@@ -114,7 +132,8 @@ async function loadIncident(id) {
     incident.findings?.impact &&
       createBox("card impact", createSection("Impact", createParagraphs(incident.findings.impact))),
     createCause(incident),
-    alerts.length > 0 && createCard("Alerts", createTable(["Since", "Alert", "Service", "State", "Summary"], alerts)),
+    alerts.length > 0 &&
+      createCard("Alerts", createTable(["Since", "Alert", "Service", "State", "Summary", "Cause"], alerts)),
     reports.length > 0 && createCard("Reports", createTable(["Added", "Service", "Verdict"], reports)),
     createCard("Timeline", incident.timeline.map(({ time, author, text }) => createBox("event",
       createElement("time", { className: "muted" }, formatTime(time)),
