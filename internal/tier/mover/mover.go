@@ -71,6 +71,7 @@ type Mover struct {
 	disk           *disk.Directory
 	metrics        *metrics
 	options        Options
+	hasBucket      bool
 	planner        *planner
 	objectScrubber *objectScrubber
 	coldHorizon    *coldHorizon
@@ -128,7 +129,7 @@ func New(store *tier.Store, options Options) *Mover {
 		options.GetTime = time.Now
 	}
 	mover := &Mover{
-		Node: store.Node, store: store, bucket: store.Bucket, disk: store.Disk,
+		Node: store.Node, store: store, bucket: store.Bucket, disk: store.Disk, hasBucket: store.Bucket.Client != nil,
 		metrics: newMetrics(store.Registerer), options: options, coldHorizon: loadColdHorizon(options.ColdHorizonPath),
 		mergeSlots:     semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 		coldMergeSlots: semaphore.NewWeighted(int64(options.RewriteConcurrency)),

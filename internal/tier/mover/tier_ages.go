@@ -27,7 +27,7 @@ type tierAges struct {
 func (m *Mover) getOwnAges() tierAges {
 	return tierAges{
 		Hot: m.options.HotAge, Warm: m.options.WarmAge, ColdThrough: m.coldHorizon.getTime(),
-		IsBucketMissing: m.bucket.Client == nil || m.bucket.LacksObjects(),
+		IsBucketMissing: !m.hasBucket || m.bucket.LacksObjects(),
 	}
 }
 
