@@ -55,8 +55,7 @@ func splitCollisions(members []*chunk, visit func(members []*chunk)) {
 	var names []string
 	sortChunks(members)
 	for copies := range splitByReplica(members, (*chunk).getReplica) {
-		isListing := copies[0].times == nil
-		if isListing || !slices.ContainsFunc(copies[1:], func(other *chunk) bool { return !other.hasSameOrigin(copies[0]) }) {
+		if !slices.ContainsFunc(copies[1:], func(other *chunk) bool { return !other.hasSameOrigin(copies[0]) }) {
 			continue
 		}
 		var streams []stream
@@ -160,6 +159,9 @@ func listStreamSamples(streams []stream) (samples []streamSample) {
 	var decoder sampleDecoder
 	for index := range streams {
 		for _, source := range streams[index].chunks {
+			if source.times == nil { // It is from a listing.
+				continue
+			}
 			_ = decoder.decodeTimes(source.times) // The evaluation of the series reports the error.
 			for _, timeNanos := range decoder.times {
 				samples = append(samples, streamSample{floorMillis(timeNanos), index, source.isMargin})

@@ -62,6 +62,11 @@ func TestConcurrentStreamsStayDistinct(t *testing.T) {
 				`round(sum by (team) (rate(m{team!=""}[5m])))`: `{team="x"} => 42`,
 			})
 			for _, selectors := range [][][]*labels.Matcher{nil, {{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}}} {
+				selection := Selection{End: 600_000, Selectors: selectors}
+				series, err := newTestReader(newRowEngine(rows)).ListSeries(t.Context(), selection)
+				if err != nil || len(series) < 2 || series[0].Get(label) != "a" || series[1].Get(label) != "b" {
+					t.Errorf("series=%v, error=%v; expected one for each %s", series, err, label)
+				}
 				values, err := newTestReader(newRowEngine(rows)).ListLabelValues(t.Context(),
 					Selection{End: 600_000, Selectors: selectors}, label)
 				if err != nil || !slices.Equal(values, []string{"a", "b"}) {

@@ -29,8 +29,8 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 	r.namedLabels = listMatchedLabels(selection.Selectors...)
 	startMillis := max(selection.Start, math.MinInt64+exemplarSkewMillis) - exemplarSkewMillis
 	endMillis := min(selection.End, math.MaxInt64-exemplarDelayMillis) + exemplarDelayMillis
-	series, err := r.scanSeries(ctx, r.newScanRequests(selection.Selectors, startMillis, endMillis,
-		selectorArgument{Reduction: reduceToExemplars}), reduceToExemplars, true)
+	series, err := r.scanListedSeries(ctx, selection, r.newScanRequests(selection.Selectors, startMillis, endMillis,
+		selectorArgument{Reduction: reduceToExemplars}), reduceToExemplars)
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +42,9 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 	for _, element := range series {
 		var exemplars []exemplar.Exemplar
 		for _, source := range element.(*storedSeries).chunks {
+			if source.times != nil { // It has samples.
+				continue
+			}
 			payload := wire.NewReader(source.payload)
 			for range payload.ReadCount() {
 				if foundExemplar := convertExemplar(payload.ReadBytes()); foundExemplar.Ts >= selection.Start &&

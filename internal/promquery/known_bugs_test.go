@@ -33,7 +33,8 @@ func TestReplicasOfThanosCountOnce(t *testing.T) {
 
 func TestListingHasEachSeriesOfAQuery(t *testing.T) {
 	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}
-	series, err := buildSeriesPair("scope", false).ListSeries(t.Context(), Selection{End: 600_000, Selectors: [][]*labels.Matcher{matchers}})
+	selection := Selection{End: 3_600_000, Selectors: [][]*labels.Matcher{matchers}} // The series end long before.
+	series, err := buildSeriesPair("scope", false).ListSeries(t.Context(), selection)
 	if err != nil || len(series) == 0 {
 		t.Fatalf("series=%v error=%v", series, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -95,6 +96,18 @@ func listExpectedSeries(source *block.Block, selection Selection) (result []labe
 	return slices.CompactFunc(result, labels.Equal)
 }
 
+// removeCollisionLabel returns the distinct label sets without the pid that separates concurrent series.
+func removeCollisionLabel(series []labels.Labels) (result []labels.Labels) {
+	for _, set := range series {
+		if set.Get(nameLabel) != targetInfo {
+			set = labels.NewBuilder(set).Del("pid").Labels()
+		}
+		result = append(result, set)
+	}
+	slices.SortFunc(result, labels.Compare)
+	return slices.CompactFunc(result, labels.Equal)
+}
+
 func checkListings(t *testing.T, reader *Reader, selection Selection, expectedSeries []labels.Labels) {
 	t.Helper()
 	expectedValues := map[string][]string{}
@@ -104,6 +117,7 @@ func checkListings(t *testing.T, reader *Reader, selection Selection, expectedSe
 		})
 	}
 	series, err := reader.ListSeries(t.Context(), selection)
+	series = removeCollisionLabel(series) // compareEngines checks it.
 	if err != nil || !slices.EqualFunc(series, expectedSeries, labels.Equal) {
 		t.Errorf("selection=%v: series_count=%d, error=%v; expected %d", selection, len(series), err,
 			len(expectedSeries))
@@ -187,9 +201,15 @@ func compareEngines(t *testing.T, source *block.Block, engines ...*Engine) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if index == 0 {
-					expectedSamples = samples.String()
-				} else if samples.String() != expectedSamples {
+				series, _ := newTestReader(engine).ListSeries(t.Context(), selection)
+				for _, set := range series {
+					if set.Has("pid") && !strings.Contains(samples.String(), set.String()) {
+						t.Errorf("selection=%v lists series=%v, which its query lacks", selection, set)
+					}
+				}
+				if actual := fmt.Sprint(samples, series); index == 0 {
+					expectedSamples = actual
+				} else if actual != expectedSamples {
 					t.Errorf("%s at %d ms differs between engine_index=%d and the memtable", rangeText, selection.End,
 						index)
 				}

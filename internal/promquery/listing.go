@@ -20,19 +20,23 @@ type Selection struct {
 	Selectors  [][]*labels.Matcher // Empty selects all series.
 }
 
+func (s Selection) listSelectors() [][]*labels.Matcher {
+	if len(s.Selectors) == 0 {
+		return [][]*labels.Matcher{nil}
+	}
+	return s.Selectors
+}
+
 // newListingRequests returns the requests of the selectors.
 func (r *Reader) newListingRequests(s Selection, argument selectorArgument) []query.ScanRequest {
-	if len(s.Selectors) == 0 {
-		s.Selectors = [][]*labels.Matcher{nil}
-	}
-	return r.newScanRequests(s.Selectors, s.Start, s.End, argument)
+	return r.newScanRequests(s.listSelectors(), s.Start, s.End, argument)
 }
 
 // ListSeries returns the sorted label sets of the selected series.
 func (r *Reader) ListSeries(ctx context.Context, selection Selection) ([]labels.Labels, error) {
 	r.namedLabels = listMatchedLabels(selection.Selectors...)
-	series, err := r.scanSeries(ctx, r.newListingRequests(selection, selectorArgument{Reduction: reduceToSeries}),
-		reduceToSeries, true)
+	series, err := r.scanListedSeries(ctx, selection,
+		r.newListingRequests(selection, selectorArgument{Reduction: reduceToSeries}), reduceToSeries)
 	if err != nil {
 		return nil, err
 	}

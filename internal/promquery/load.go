@@ -85,16 +85,6 @@ func (r *Reader) newScanner(ctx context.Context, kind reduction) chunkScanner {
 	}
 }
 
-// scanSeries is buildSeries for requests whose reduction returns chunks.
-func (r *Reader) scanSeries(
-	ctx context.Context, requests []query.ScanRequest, kind reduction, isSortedByLabels bool,
-) ([]storage.Series, error) {
-	return r.buildSeries(ctx, isSortedByLabels, func() ([]chunk, []hashedChunk, error) {
-		chunks, order, err := r.newScanner(ctx, kind)(requests)
-		return chunks, sortByHash(order), err
-	})
-}
-
 // buildSeries returns one *storedSeries per label set of the chunks of scan, in an order that depends only on their
 // labels. scan sorts its hashes.
 func (r *Reader) buildSeries(

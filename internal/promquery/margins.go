@@ -32,7 +32,7 @@ func (r *Reader) scanWithMargins(
 		return nil, nil, err
 	}
 	order = sortByHash(order)
-	hashes := findAmbiguousHashes(chunks, order)
+	hashes := findAmbiguousHashes(chunks, order, true)
 	if len(hashes) == 0 {
 		return chunks, order, nil
 	}
@@ -42,23 +42,34 @@ func (r *Reader) scanWithMargins(
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, current := range marginOrder {
-		if added := marginChunks[current.index]; hashes[current.hash] {
-			added.isMargin = true
-			chunks, order = append(chunks, added), append(order, hashedChunk{current.hash, len(chunks)})
-		}
+	for index := range marginChunks {
+		marginChunks[index].isMargin = true
 	}
+	chunks, order = appendSelectedChunks(chunks, order, marginChunks, marginOrder, hashes)
 	return chunks, sortByHash(order), nil
 }
 
-// findAmbiguousHashes returns the hashes in the sorted order that have a replica or several streams.
-func findAmbiguousHashes(chunks []chunk, order []hashedChunk) map[uint64]bool {
+// appendSelectedChunks appends those of added whose hash in addedOrder is in hashes.
+func appendSelectedChunks(
+	chunks []chunk, order []hashedChunk, added []chunk, addedOrder []hashedChunk, hashes map[uint64]bool,
+) ([]chunk, []hashedChunk) {
+	for _, current := range addedOrder {
+		if hashes[current.hash] {
+			order = append(order, hashedChunk{current.hash, len(chunks)})
+			chunks = append(chunks, added[current.index])
+		}
+	}
+	return chunks, order
+}
+
+// findAmbiguousHashes returns the hashes in the sorted order that have several streams or, optionally, a replica.
+func findAmbiguousHashes(chunks []chunk, order []hashedChunk, includesReplicas bool) map[uint64]bool {
 	hashes := map[uint64]bool{}
 	for len(order) > 0 {
 		members, first := order[:findNextHash(order, 1)], &chunks[order[0].index]
 		if order = order[len(members):]; slices.ContainsFunc(members, func(member hashedChunk) bool {
 			other := &chunks[member.index]
-			return other.getReplica() != "" || !other.hasSameStream(first)
+			return includesReplicas && other.getReplica() != "" || !other.hasSameStream(first)
 		}) {
 			hashes[members[0].hash] = true
 		}
