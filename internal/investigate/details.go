@@ -16,7 +16,9 @@ import (
 // selectDetailedServices returns the services whose details are read on the finer timeline. In a small scope,
 // those are all but the ones whose entries of the symptom index can stand for their details.
 func (a *detectionStage) selectDetailedServices() []string {
-	isRequested := func(name string) bool { return name == a.scope.Root || slices.Contains(a.namedServices, name) }
+	isRequested := func(name string) bool {
+		return name == a.scope.Root || slices.Contains(a.namedServices, name) || a.followUp.changes[name] != nil
+	}
 	if len(a.scope.Services) <= smallScopeSize {
 		return slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
 			service := a.scope.EditFindings(name)
@@ -64,6 +66,9 @@ func (a *detectionStage) examineScope(ctx context.Context) error {
 		service.Symptoms = nil
 	}
 	lookbackNanos := 2 * (a.windows.current.End - baselineEnd)
+	if a.followUp.readsHistory {
+		lookbackNanos = max(lookbackNanos, day)
+	}
 	if err := a.examineServices(ctx, task, lookbackNanos); err != nil || lookbackNanos > recurrenceLookbackNanos ||
 		!a.needsDailyHistory() {
 		return err

@@ -10,13 +10,13 @@ import (
 
 // detectSymptoms finds the symptoms to explain. Without a current window, it also returns the degradation that is over.
 func detectSymptoms(ctx context.Context, details *detectionStage, named *namedStage) (endedSymptoms []*detect.Symptom, _ error) {
-	verification, onsets := &verificationStage{details.scopeReader}, &onsetStage{details}
+	verification, onsets := &verificationStage{details.scopeReader, details.gaps}, &onsetStage{details}
 	dependencies, queues := &dependencyStage{details.scopeReader, details.gaps}, &queueStage{details.scopeReader, details.gaps}
 	examineOutcomes := func(ctx context.Context) error {
-		return (&outcomeStage{details.scopeReader, details.findObservedStart()}).examineOutcomes(ctx)
+		return (&outcomeStage{details.scopeReader, details.gaps, details.findObservedStart()}).examineOutcomes(ctx)
 	}
 	for _, step := range [...]func(context.Context) error{
-		details.boundMissingTraffic, details.examineScope, verification.verifyBusiestInstances,
+		details.boundMissingTraffic, details.examineScope, onsets.weighLosses, verification.verifyBusiestInstances,
 		verification.weighRawRecords, verification.weighClientErrors, onsets.dateOnsets,
 		dependencies.examineDependencies, named.examineNamedFilter, examineOutcomes, queues.measureQueueDelays,
 		queues.measureTransitTimes, queues.weighQueueRecurrences, onsets.weighDailyRecurrences,
@@ -26,6 +26,7 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 			return nil, err
 		}
 	}
+	details.confirmGrossFailures()
 	onsets.removeUndatedSymptoms()
 	details.addComparisonOmissions()
 	details.addHeldEpochOmission()
@@ -61,8 +62,14 @@ func (a *verificationStage) weighRawRecords(ctx context.Context) error {
 			}
 		}
 	}
-	return admission.ForEach(ctx, len(symptoms), readConcurrency, func(ctx context.Context, index int) error {
+	err := admission.ForEach(ctx, len(symptoms), readConcurrency, func(ctx context.Context, index int) error {
 		return cmp.Or(a.weighLogRecords(ctx, symptoms[index]), a.weighRouteMix(ctx, symptoms[index]),
 			a.weighSampling(ctx, symptoms[index]))
 	})
+	for _, symptom := range symptoms {
+		if hasRouteMix(symptom) && symptom.Effect < 1 || symptom.HasSamplingChange && !symptom.IsSignificant() {
+			a.refuted = append(a.refuted, *symptom)
+		}
+	}
+	return err
 }

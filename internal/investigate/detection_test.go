@@ -137,7 +137,7 @@ func TestAnalyzeStatesWhatTheDataCannotDecide(t *testing.T) {
 
 func TestAnalyzeFindsAChangeAsLargeAsTheStatedLimit(t *testing.T) {
 	const caseCount, minFoundCount = 6, 5
-	limits := regexp.MustCompile(`([0-9.]+) points more failures or ([0-9.]+) times the latency in payments`)
+	limits := regexp.MustCompile(`change was ([0-9.]+) points more failures(?:,| or) ([0-9.]+) times the latency`)
 	for _, rate := range []float64{0.2, 3} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			t.Parallel()
@@ -154,7 +154,8 @@ func TestAnalyzeFindsAChangeAsLargeAsTheStatedLimit(t *testing.T) {
 			for seed := range uint64(caseCount) {
 				var points, ratio float64
 				summary := analyze(seed, 0, 1).Summary
-				if _, err := fmt.Sscanf(limits.FindString(summary), "%g points more failures or %g", &points, &ratio); err != nil {
+				if _, err := fmt.Sscan(limits.ReplaceAllString(limits.FindString(summary), "$1 $2"), &points,
+					&ratio); err != nil {
 					t.Fatalf("summary=%q states no limits", summary)
 				}
 				foundCounts[0] += len(analyze(seed, points/100, 1).Causes)

@@ -88,6 +88,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		healthStep.register(e)
 		screenStep.register(e)
 		detailStep.register(e)
+		boundsStep.register(e)
 		stopStep.register(e)
 		callerStep.register(e)
 		overviewStep.register(e)
@@ -138,41 +139,83 @@ func (e *Engine) AnalyzeWithHypotheses(
 	if err := validateRequest(&request); err != nil {
 		return nil, nil, err
 	}
-	screen, timer := newScreenStage(reader{e, snapshot}, request), e.startSteps()
-	if err := screen.screenScope(ctx); err != nil {
-		return nil, nil, err
-	} else if screen.expiry.hasNoWindow {
-		result, err := screen.buildExpiredResult()
-		return result, nil, err
+	first, err := reader{e, snapshot}.searchCauses(ctx, request, followUp{})
+	if err != nil || first.result != nil {
+		return first.result, first.incidents, err
 	}
-	timer.endStep("screen")
-	delivery, named := &coverageStage{screenStage: screen}, &namedStage{scopeReader: screen.scopeReader, gaps: screen.gaps}
-	if err := admission.CallAll(ctx, delivery.loadCoverage, named.findNamedServices); err != nil {
-		return nil, nil, err
-	}
-	timer.endStep("coverage")
-	details := &detectionStage{coverageStage: delivery, namedServices: named.namedServices}
-	endedSymptoms, err := detectSymptoms(ctx, details, named)
+	// The absence of a cause says nothing about health, because many steps can drop a symptom.
+	timer := e.startSteps()
+	measurements, err := first.stage.measureBounds(ctx)
 	if err != nil {
 		return nil, nil, err
+	}
+	timer.endStep("bounds")
+	first.stage.removeRefutedChanges(measurements)
+	last := first
+	if next, isUseful := first.stage.planFollowUp(measurements); isUseful {
+		if last, err = first.stage.searchCauses(ctx, request, next); err != nil || last.result != nil {
+			return last.result, last.incidents, err
+		}
+		last.stage.removeRefutedChanges(measurements)
+	}
+	last.analysis.Bounds = measurements
+	result, err := last.analysis.BuildResult()
+	return result, last.incidents, err
+}
+
+// search is the outcome of one run of all stages.
+type search struct {
+	// result is nil unless the run has found a cause, or the windows have expired.
+	result    *report.Result
+	analysis  report.Analysis
+	incidents []*explain.Incident
+	stage     *coverageStage
+}
+
+func (r reader) searchCauses(ctx context.Context, request Request, plan followUp) (s search, err error) {
+	screen, timer := newScreenStage(r, request), r.startSteps()
+	screen.followUp = plan
+	if err := screen.screenScope(ctx); err != nil {
+		return s, err
+	} else if screen.expiry.hasNoWindow {
+		s.result, err = screen.buildExpiredResult()
+		return s, err
+	}
+	timer.endStep("screen")
+	s.stage = &coverageStage{screenStage: screen}
+	named := &namedStage{scopeReader: screen.scopeReader, gaps: screen.gaps}
+	if err := admission.CallAll(ctx, s.stage.loadCoverage, named.findNamedServices); err != nil {
+		return s, err
+	}
+	timer.endStep("coverage")
+	details := &detectionStage{coverageStage: s.stage, namedServices: named.namedServices}
+	endedSymptoms, err := detectSymptoms(ctx, details, named)
+	if err != nil {
+		return s, err
 	}
 	timer.endStep("detect")
 	callPaths, err := (&traceStage{screen.scopeReader, screen.gaps}).traceSymptoms(ctx)
 	if err != nil {
-		return nil, nil, err
+		return s, err
 	}
 	explanation := &explanationStage{details, &contrastStage{screen.scopeReader}}
-	incidents, err := explanation.locateIncidents(ctx, callPaths)
-	if err != nil {
-		return nil, nil, err
+	if s.incidents, err = explanation.locateIncidents(ctx, callPaths); err != nil {
+		return s, err
 	}
 	timer.endStep("localize")
-	diagnoses, err := explanation.explainIncidents(ctx, incidents)
+	diagnoses, err := explanation.explainIncidents(ctx, s.incidents)
 	if err != nil {
-		return nil, nil, err
+		return s, err
 	}
 	timer.endStep("explain")
-	result, err := (&reportStage{delivery}).buildResult(ctx, diagnoses, endedSymptoms)
-	timer.endStep("evidence")
-	return result, incidents, err
+	defer timer.endStep("evidence")
+	s.analysis, err = (&reportStage{s.stage}).buildAnalysis(ctx, diagnoses, endedSymptoms)
+	if s.analysis.NamedServices = named.namedServices; err != nil || len(diagnoses) == 0 {
+		return s, err
+	}
+	result, err := s.analysis.BuildResult()
+	if err == nil && len(result.Causes) > 0 {
+		s.result = result
+	}
+	return s, err
 }

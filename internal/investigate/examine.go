@@ -47,21 +47,20 @@ func mapRollups[Element any](
 func (r reader) findSymptoms(
 	timeline *changepoint.Timeline, task servicesTask, rollups *summary.Summary,
 ) *detect.Findings {
-	findMetricSymptoms := metrics.FindSymptoms
-	if detect.HasRequests(timeline, rollups) {
-		findMetricSymptoms = metrics.FindSymptomsBesideSpans
-	}
+	getMetricTraffic := sync.OnceValue(func() changepoint.Series {
+		return metrics.FindTraffic(timeline, rollups.Service, rollups.HealthMetrics)
+	})
+	spans := metrics.SpanExtent{HasRequests: detect.HasRequests(timeline, rollups)}
+	spans.HasAllRequests = spans.HasRequests && detect.HasAllRequests(timeline, rollups, getMetricTraffic())
 	input := detect.Input{
 		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service],
 		MinEvidence: task.MinEvidence,
 		ObservedTimes: model.TimeRange{
 			Start: cmp.Or(task.ObservedFromNanos, math.MaxInt64), End: r.snapshot.Epoch.SealedAt,
 		},
-		MetricSymptoms: append(findMetricSymptoms(timeline, rollups.Service, rollups.HealthMetrics),
+		MetricSymptoms: append(metrics.FindSymptomsBesideSpans(timeline, rollups.Service, rollups.HealthMetrics, spans),
 			metrics.FindNamedSymptoms(timeline, rollups.Service, rollups.Metrics, task.Change)...),
-		GetMetricTraffic: func() changepoint.Series {
-			return metrics.FindTraffic(timeline, rollups.Service, rollups.HealthMetrics)
-		},
+		GetMetricTraffic: getMetricTraffic,
 	}
 	findings := detect.FindSymptoms(input)
 	if findings.HasNewSeries = len(metrics.ListNewSeries(timeline, rollups.HealthMetrics)) > 0; findings.HasNewSeries {

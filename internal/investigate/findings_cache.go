@@ -57,6 +57,7 @@ func (x examination) listKeys(ctx context.Context, r reader, task servicesTask) 
 	versions, err := r.Rollups.GetVersions(ctx, r.snapshot, partitions, task.Layout.Grids)
 	inputs := []any{
 		x.name, r.snapshot.Tenant, task.Layout, task.MinEvidence, task.ObservedFromNanos, task.OmitsDetails,
+		task.IsOngoing,
 		min(r.snapshot.Epoch.SealedAt, task.Layout.getBounds().End),
 	}
 	if task.Metric != "" { // Its points can precede the cells.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -17,9 +18,22 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// namedLookbackNanos limits the time before the current window in which raw records are matched with a symptom's
-// filter.
-const namedLookbackNanos = hour
+const (
+	// namedLookbackNanos is the time before the current window in which all raw records are matched with a filter.
+	// Older ones are read only with followUp.readsHistory, and then at most about maxRawRecordCount of them.
+	namedLookbackNanos = hour
+	maxRawRecordCount  = 20_000_000
+)
+
+// getRawLookbackStart returns the time from which an open timeline has all raw records read.
+func (a *scopeReader) getRawLookbackStart() int64 {
+	return model.FloorTime(a.windows.current.Start-namedLookbackNanos, summary.FiveMinuteNanos)
+}
+
+// hasRecordsBefore reports whether the request has no baseline, and the scope has records before timeNanos.
+func (a *scopeReader) hasRecordsBefore(timeNanos int64) bool {
+	return a.scope.Timeline.IsOpen && a.historyStart < timeNanos
+}
 
 func getNamedSignal(symptom client.NamedSymptom) model.Signal {
 	switch {
@@ -97,6 +111,7 @@ func (a *namedStage) findNamedServices(ctx context.Context) error {
 // examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields.
 func (a *namedStage) examineNamedFilter(ctx context.Context) error {
 	filter, signal, timeline := a.request.Symptom.Filter, getNamedSignal(a.request.Symptom), a.scope.Timeline
+	a.hasUnreadHistory = a.hasUnreadHistory || len(a.namedServices) > 0 && a.hasRecordsBefore(a.getRawLookbackStart())
 	if len(filter) == 0 || len(a.namedServices) == 0 {
 		return nil
 	}
@@ -133,30 +148,55 @@ func (a *scopeReader) readShares(
 			{Op: query.OpCount},
 		},
 	}
-	seriesByService, firstCell := map[any][2]changepoint.Series{}, 0
+	seriesByService := map[any][2]changepoint.Series{}
 	for _, name := range services {
 		seriesByService[name] = [2]changepoint.Series{
 			make(changepoint.Series, len(timeline.Cells)), make(changepoint.Series, len(timeline.Cells)),
 		}
 	}
-	for _, grid := range a.layout.Grids {
-		times := grid.GetTimes()
-		if timeline.IsOpen {
-			times.Start = max(times.Start, model.FloorTime(a.windows.current.Start-namedLookbackNanos,
-				summary.FiveMinuteNanos))
-		}
-		request.Step = time.Duration(grid.StepNanos).String()
-		rows, err := a.queryRows(ctx, request, times)
-		if err != nil {
-			return nil, err
-		}
+	reads := a.planShareReads(a.scope.SumRates(signal, services...))
+	return seriesByService, admission.ForEach(ctx, len(reads), readConcurrency, func(ctx context.Context,
+		index int) error {
+		read, request := reads[index], request
+		request.Step = time.Duration(read.grid.StepNanos).String()
+		rows, err := a.queryRows(ctx, request, read.times)
 		for _, row := range rows {
-			cell := firstCell + int((int64(row.Time)-grid.StartNanos)/grid.StepNanos)
+			cell := read.firstCell + int((int64(row.Time)-read.grid.StartNanos)/read.grid.StepNanos)
 			for index, series := range seriesByService[row.Group[0]] {
 				series[cell] = changepoint.Sample{Sum: row.Values[0], Weight: row.Values[1+index]}
 			}
 		}
+		return err
+	})
+}
+
+// shareRead is a part of grid, whose first cell has the index firstCell. No two reads share a cell.
+type shareRead struct {
+	grid      summary.Grid
+	firstCell int
+	times     model.TimeRange
+}
+
+// planShareReads returns the reads of a source of rate records a second. If its history has too many, the end of each
+// old cell stands for that cell.
+func (a *scopeReader) planShareReads(rate float64) (reads []shareRead) {
+	start, firstCell := a.layout.Grids[0].StartNanos, 0
+	if a.layout.IsOpen {
+		start = a.getRawLookbackStart()
+	}
+	readShare := maxRawRecordCount / max(rate*time.Duration(start-a.layout.Grids[0].StartNanos).Seconds(), 1)
+	for _, grid := range a.layout.Grids {
+		times := grid.GetTimes()
+		if a.layout.IsOpen && (!a.followUp.readsHistory || readShare < 1) {
+			times.Start = max(times.Start, start)
+		}
+		reads = append(reads, shareRead{grid, firstCell, times})
+		for end := grid.StartNanos + grid.StepNanos; a.followUp.readsHistory &&
+			end <= min(times.Start, times.End); end += grid.StepNanos {
+			length := max(int64(readShare*float64(grid.StepNanos)), second)
+			reads = append(reads, shareRead{grid, firstCell, model.TimeRange{Start: end - length, End: end}})
+		}
 		firstCell += grid.CellCount
 	}
-	return seriesByService, nil
+	return reads
 }

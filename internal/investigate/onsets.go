@@ -26,6 +26,23 @@ func selectTables(change *detect.Symptom) summary.Tables {
 	return tables
 }
 
+// weighLosses examines the last hours of the services whose lost throughput a given baseline leaves in doubt.
+func (a *onsetStage) weighLosses(ctx context.Context) error {
+	if a.scope.Timeline.IsOpen {
+		return nil
+	}
+	minEvidence := detect.ComputeMinEvidence(len(a.scope.Services))
+	return a.readLookback(ctx, detailPrecision, func(service *detect.Findings) (tables summary.Tables) {
+		for _, symptom := range service.Symptoms {
+			if symptom.Kind == detect.Throughput && !symptom.IsProvisional && symptom.IsSignificant() &&
+				symptom.Evidence < minEvidence {
+				tables |= selectTables(&symptom) | summary.HealthMetrics
+			}
+		}
+		return tables
+	}, (*detect.Findings).AdoptLossEvidence)
+}
+
 // dateOnsets compares the current window with the time just before it, for the changes that a distant baseline shows to
 // be present from its start.
 func (a *onsetStage) dateOnsets(ctx context.Context) error {

@@ -35,6 +35,8 @@ const (
 	outcomeProbeSize, maxProbedServices = 1500, 128
 	// maxOutcomeRecords is about the most records that one query for outcomes scans.
 	maxOutcomeRecords = 200_000
+	// probeAgeNanos is the age of the first baseline with which the outcomes of a request without one are compared.
+	probeAgeNanos = 30 * minute
 )
 
 // discoverOutcomes adds the rises of bad outcomes in attributes and in counters of unknown meaning. It searches the
@@ -64,16 +66,19 @@ func (a *outcomeStage) discoverOutcomes(ctx context.Context) error {
 	}
 	services = slices.Compact(slices.Sorted(slices.Values(services)))
 	symptoms := make([][]detect.Symptom, len(signals))
+	hasOutcomes := make([]bool, len(signals))
 	err := admission.ForEach(ctx, len(signals), len(signals), func(ctx context.Context, index int) (err error) {
 		switch signal := signals[index]; {
 		case a.scope.SumRates(signal, services...) == 0:
 		case signal == model.Metrics:
-			symptoms[index], err = a.discoverCounterOutcomes(ctx, services)
+			symptoms[index], hasOutcomes[index], err = a.discoverCounterOutcomes(ctx, services)
 		default:
-			symptoms[index], err = a.discoverRecordOutcomes(ctx, signal, services)
+			symptoms[index], hasOutcomes[index], err = a.discoverRecordOutcomes(ctx, signal, services)
 		}
 		return err
 	})
+	a.hasUnreadHistory = a.hasUnreadHistory ||
+		slices.Contains(hasOutcomes, true) && a.hasRecordsBefore(a.windows.current.End-2*probeAgeNanos)
 	for _, symptom := range slices.Concat(symptoms...) {
 		a.scope.AddSymptom(symptom)
 	}
@@ -88,12 +93,12 @@ func (a *outcomeStage) canProbeScope() bool {
 }
 
 // selectProbeWindows returns the last whole minutes of the current window, and as many from the given baseline or
-// from half an hour earlier. Each has about recordCount records of a source with rate.
-func (a *outcomeStage) selectProbeWindows(rate, recordCount float64) callgraph.Windows {
-	const maxMinutes, lookbackNanos = 4, 30 * minute
+// from ageNanos earlier. Each has about recordCount records of a source with rate.
+func (a *outcomeStage) selectProbeWindows(rate, recordCount float64, ageNanos int64) callgraph.Windows {
+	const maxMinutes = 4
 	length := int64(min(localize.RoundToPowerOfTwo(recordCount/rate/60), maxMinutes) * float64(minute))
 	end := model.FloorTime(a.windows.current.End, minute)
-	start := max(end-lookbackNanos-length, a.observedFromNanos)
+	start := max(end-ageNanos-length, a.observedFromNanos)
 	if baseline := a.windows.baseline; !baseline.IsEmpty() {
 		start = max(baseline.Start, model.FloorTime(baseline.End, minute)-length)
 	}
@@ -143,59 +148,79 @@ func (r reader) probeOutcomes(ctx context.Context, task outcomeProbeTask) (cbor.
 	})
 }
 
+// findBadValues returns the outcomes of service whose share has risen. With followUp.readsHistory, it tries baselines
+// of growing ages.
+func (a *outcomeStage) findBadValues(
+	ctx context.Context, signal model.Signal, service string,
+) ([]breakdown.Condition, error) {
+	const ageFactor = 3
+	rate := a.scope.SumRates(signal, service)
+	for ageNanos := probeAgeNanos; ; ageNanos = min(ageFactor*ageNanos, day) {
+		group := &attribution.RecordGroup{
+			Service: service, Signal: signal, Filters: report.ListPopulationFilters(service, nil),
+			Windows: a.selectProbeWindows(max(rate, 1), 2*breakdownSampleSize, ageNanos),
+		}
+		_, err := a.breakDown(ctx, group, rate, breakdownTask{Question: questionBadValues})
+		if err != nil || group.Segment != nil || !a.followUp.readsHistory || ageNanos == day ||
+			!a.scope.Timeline.IsOpen || group.Windows.Baseline.Start <= a.observedFromNanos {
+			return group.Segment, err
+		}
+	}
+}
+
+// discoverRecordOutcomes also reports whether any of services has bad outcomes.
 func (a *outcomeStage) discoverRecordOutcomes(
 	ctx context.Context, signal model.Signal, services []string,
-) (symptoms []detect.Symptom, err error) {
-	times := a.selectProbeWindows(a.scope.SumRates(signal, services...), outcomeProbeSize).Current
+) (symptoms []detect.Symptom, hasOutcomes bool, err error) {
+	times := a.selectProbeWindows(a.scope.SumRates(signal, services...), outcomeProbeSize, probeAgeNanos).Current
 	services, err = outcomeProbeRead.runOnOwner(ctx, a.reader, services[0], outcomeProbeTask{signal, services, times})
 	symptoms = make([]detect.Symptom, len(services))
 	err = cmp.Or(err, admission.ForEach(ctx, len(services), readConcurrency, func(ctx context.Context, index int) error {
-		service, rate := services[index], a.scope.SumRates(signal, services[index])
-		group := &attribution.RecordGroup{
-			Service: service, Signal: signal, Filters: report.ListPopulationFilters(service, nil),
-			Windows: a.selectProbeWindows(max(rate, 1), 2*breakdownSampleSize),
-		}
-		if _, err := a.breakDown(ctx, group, rate, breakdownTask{Question: questionBadValues}); err != nil ||
-			group.Segment == nil || !a.canReadTimeline(rate) {
+		service := services[index]
+		badValues, err := a.findBadValues(ctx, signal, service)
+		if err != nil || badValues == nil || !a.canReadTimeline(a.scope.SumRates(signal, service)) {
 			return err
 		}
-		filter := []query.Filter{breakdown.FilterAny(group.Segment...)}
-		series, err := a.readShares(ctx, signal, []string{service}, filter, group.Segment[0].FilterKey())
+		filter := []query.Filter{breakdown.FilterAny(badValues...)}
+		series, err := a.readShares(ctx, signal, []string{service}, filter, badValues[0].FilterKey())
 		if err != nil {
 			return err
 		}
 		symptom := detect.FindNamedShare(a.scope.Timeline, series[service][0], series[service][1])
 		symptom.Service, symptom.Signal, symptom.Filter = service, signal, filter
-		symptom.SetBadValues(group.Segment)
+		symptom.SetBadValues(badValues)
 		symptoms[index] = symptom
 		return nil
 	}))
 	return slices.DeleteFunc(symptoms, func(symptom detect.Symptom) bool {
 		return !detect.NeedsBreakdown(&symptom.Shift)
-	}), err
+	}), len(services) > 0, err
 }
 
 // canReadTimeline reports whether a source of rate records a second has few enough in the cells that readShares reads.
 func (a *outcomeStage) canReadTimeline(rate float64) bool {
-	const maxRecordCount = 20_000_000
 	timeline, nanos := a.scope.Timeline, namedLookbackNanos
 	if !timeline.IsOpen {
 		nanos = a.windows.baseline.End - a.windows.baseline.Start
 	}
-	return rate*(time.Duration(nanos)+timeline.GetDuration(timeline.GetCurrent())).Seconds() <= maxRecordCount
+	return rate*(time.Duration(nanos)+timeline.GetDuration(timeline.GetCurrent())).Seconds() <= maxRawRecordCount
 }
 
 var outcomePattern = regexp.MustCompile("(?i)" + strings.Join(slices.Concat(semconv.DeclineWords, semconv.DecisionWords), "|"))
 
-func (a *outcomeStage) discoverCounterOutcomes(ctx context.Context, services []string) (symptoms []detect.Symptom, _ error) {
-	times := a.selectProbeWindows(1, 120).Current
+// discoverCounterOutcomes also reports whether any of services has a counter of outcomes.
+func (a *outcomeStage) discoverCounterOutcomes(
+	ctx context.Context, services []string,
+) (symptoms []detect.Symptom, hasOutcomes bool, _ error) {
+	times := a.selectProbeWindows(1, 120, probeAgeNanos).Current
 	if a.scope.SumRates(model.Metrics, services...)*time.Duration(times.End-times.Start).Seconds() > maxOutcomeRecords {
-		return nil, nil
+		return nil, false, nil
 	}
 	counters, err := a.discoverMetrics(ctx, services, outcomePattern, times, metrics.HasUnknownOutcome)
-	// The table Metrics is derived from rows, so only the recent grids are read.
+	// The table Metrics is derived from rows, so only the recent grids are read at first.
 	layout, skippedCount := a.layout, 0
-	for layout.IsOpen && layout.Grids[0].GetTimes().End < a.windows.current.Start-namedLookbackNanos {
+	for layout.IsOpen && !a.followUp.readsHistory &&
+		layout.Grids[0].GetTimes().End < a.windows.current.Start-namedLookbackNanos {
 		skippedCount, layout.Grids = skippedCount+layout.Grids[0].CellCount, layout.Grids[1:]
 	}
 	for _, counter := range counters {
@@ -207,7 +232,7 @@ func (a *outcomeStage) discoverCounterOutcomes(ctx context.Context, services []s
 			MetricName: counter.Name,
 		})
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		layout.CurrentStart = a.layout.CurrentStart - skippedCount
 		for _, symptom := range metrics.FindUnknownOutcomes(layout.buildTimeline(), rollups[0]) {
@@ -215,5 +240,5 @@ func (a *outcomeStage) discoverCounterOutcomes(ctx context.Context, services []s
 			symptoms = append(symptoms, symptom)
 		}
 	}
-	return symptoms, err
+	return symptoms, len(counters) > 0, err
 }

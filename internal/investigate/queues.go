@@ -55,9 +55,10 @@ func (a *queueStage) measureQueueDelays(ctx context.Context) error {
 	}
 	isSmall := a.isSmallTenant()
 	windows, deliveries := a.selectQueueWindows(isSmall), make([]queueResult, len(names))
+	earlierParts := a.divideEarlierTime(windows.Current, len(names))
 	earliestDeliveries := make([]queueResult, len(names)) // For a backlog that fills windows.Baseline too.
 	err := admission.ForEach(ctx, len(names), readConcurrency, func(ctx context.Context, index int) (err error) {
-		deliveries[index], err = a.readDeliveries(ctx, names[index], windows, isSmall)
+		deliveries[index], err = a.readWindowDeliveries(ctx, names[index], windows, earlierParts, isSmall)
 		if err != nil || !a.scope.Timeline.IsOpen || !localize.CanHaveBacklog(deliveries[index].Deliveries[0]) {
 			return err
 		}
@@ -78,6 +79,44 @@ func (a *queueStage) measureQueueDelays(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// divideEarlierTime returns the ascending parts of the current window before end in which the messages of each of
+// consumerCount consumers are sampled too. Without followUp.readsHistory, it returns none.
+func (a *queueStage) divideEarlierTime(end model.TimeRange, consumerCount int) (parts []model.TimeRange) {
+	times := model.TimeRange{Start: a.windows.current.Start, End: end.Start}
+	if times.End-times.Start < minute {
+		return nil
+	} else if a.hasUnreadHistory = true; !a.followUp.readsHistory {
+		return nil
+	}
+	partCount := min(ceilTime(times.End-times.Start, maxQueueWindowNanos)/maxQueueWindowNanos,
+		int64(max(maxDetailedServices/consumerCount, 1)))
+	step := ceilTime((times.End-times.Start)/partCount, summary.BucketNanos)
+	for start := times.Start; start < times.End; start += step {
+		parts = append(parts, model.TimeRange{Start: start, End: min(start+min(step, maxQueueWindowNanos), times.End)})
+	}
+	if step > maxQueueWindowNanos {
+		a.omissions = append(a.omissions, fmt.Sprintf(
+			"Queue delay was measured in only %d hours of the current window. A shorter window would have all.",
+			len(parts)+1))
+	}
+	return parts
+}
+
+// readWindowDeliveries is readDeliveries, with the deliveries of earlierParts before those of the current window.
+func (a *queueStage) readWindowDeliveries(
+	ctx context.Context, consumer string, windows callgraph.Windows, earlierParts []model.TimeRange, isSmallTenant bool,
+) (queueResult, error) {
+	result, err := a.readDeliveries(ctx, consumer, windows, isSmallTenant)
+	for index := len(earlierParts) - 1; index >= 0 && err == nil; index-- {
+		var earlier queueResult
+		earlier, err = a.readDeliveries(ctx, consumer, callgraph.Windows{Baseline: windows.Baseline,
+			Current: earlierParts[index]}, isSmallTenant)
+		result.Deliveries[1] = slices.Concat(earlier.Deliveries[1], result.Deliveries[1])
+		result.HasLostProducers = result.HasLostProducers || earlier.HasLostProducers
+	}
+	return result, err
 }
 
 // addStandingQueueDelay compares the current deliveries with the earliest ones. If the rise is too small for an onset

@@ -74,6 +74,9 @@ func (a *onsetStage) weighDailyRecurrences(ctx context.Context) error {
 	for _, symptom := range candidates {
 		if 2*matchCounts[symptom] > dayCounts[symptom] {
 			symptom.WeighRecurrences(matchCounts[symptom])
+			if symptom.Kind != detect.Failures && symptom.Kind != detect.Unavailable {
+				a.refuted = append(a.refuted, *symptom)
+			}
 		}
 	}
 	return nil

@@ -50,6 +50,8 @@ type servicesTask struct {
 	OmitsDetails bool `cbor:"25,keyasint,omitempty"`
 	// IndexLayouts, the result of selectIndexLayouts, lets the screenStep use the symptom index.
 	IndexLayouts []cellLayout `cbor:"26,keyasint,omitempty"`
+	// IsOngoing is the bounds.Options.IsOngoing of the boundsStep.
+	IsOngoing bool `cbor:"27,keyasint,omitempty"`
 	// isReadOnce keeps the cells from displacing others in the cache of the rollups.
 	isReadOnce bool
 	// Argument is the task of an ownedRead.
@@ -63,9 +65,10 @@ type remoteStep[Element any] struct {
 }
 
 var (
-	healthStep   = remoteStep[*detect.Findings]{"investigate.health.2", reader.examineHealth}
-	detailStep   = findingsStep{remoteStep[[]byte]{"investigate.details.3", examination{"details", reader.examineDetails}.loadFindings}}
-	overviewStep = remoteStep[ServiceOverview]{"investigate.overview.2", reader.computeOverviews}
+	healthStep = remoteStep[*detect.Findings]{"investigate.health.3", reader.examineHealth}
+	detailStep = findingsStep{remoteStep[[]byte]{"investigate.details.4",
+		examination{"details", reader.examineDetails}.loadFindings}}
+	overviewStep = remoteStep[ServiceOverview]{"investigate.overview.3", reader.computeOverviews}
 )
 
 func (s remoteStep[Element]) register(e *Engine) {

@@ -12,13 +12,13 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-func (a *reportStage) buildResult(
+func (a *reportStage) buildAnalysis(
 	ctx context.Context, diagnoses []*attribution.Diagnosis, endedSymptoms []*detect.Symptom,
-) (*report.Result, error) {
+) (report.Analysis, error) {
 	windows := a.getReportedWindows(diagnoses)
 	plans, err := a.collectEvidence(ctx, diagnoses, windows)
 	if err != nil {
-		return nil, err
+		return report.Analysis{}, err
 	}
 	if len(diagnoses) == 0 {
 		a.addWeakSymptomNote()
@@ -26,13 +26,13 @@ func (a *reportStage) buildResult(
 	if len(a.request.Alerts) > 0 {
 		a.omissions = append(a.omissions, report.DescribeAlerts(a.request.Alerts, a.request.Condition, describeNamedChange(a.request.Symptom)))
 	}
-	return (&report.Analysis{
+	return report.Analysis{
 		SnapshotID: a.snapshot.ID, Scope: a.scope, Current: windows.Current, Baseline: windows.Baseline,
 		IsOpenEnded: a.request.Current.IsZero() || a.request.IsOpenEnded, Coverage: a.coverage,
 		Plans: plans, Unexplained: a.unexplained,
 		Ended: endedSymptoms,
 		Notes: a.notes, Omissions: a.omissions, Expiry: a.expiry.omission,
-	}).BuildResult()
+	}, nil
 }
 
 // collectEvidence runs the evidence queries of diagnoses.

@@ -19,12 +19,17 @@ var routeFields = []string{
 	"attr.rpc.method", "attr.rpc_method", "attr.grpc_method", "attr.span.name", "attr.span_name",
 }
 
+// hasRouteMix reports whether the shares of the routes of a metric can account for symptom.
+func hasRouteMix(symptom *detect.Symptom) bool {
+	isLatency := symptom.Kind == detect.Latency && symptom.Measure == detect.MeasureObservationMean
+	isLoss := symptom.Kind == detect.Throughput && symptom.Measure == detect.MeasureRate && symptom.Current > 0
+	return (isLatency || isLoss) && !symptom.IsOfBusiestInstance && !symptom.IsProvisional && !symptom.IsOutbound
+}
+
 // weighRouteMix discounts the part of a mean latency, or of a lost rate, in a metric that the shares of its routes
 // account for. The rollups have only the sum of the routes.
 func (a *verificationStage) weighRouteMix(ctx context.Context, symptom *detect.Symptom) error {
-	isLatency := symptom.Kind == detect.Latency && symptom.Measure == detect.MeasureObservationMean
-	isLoss := symptom.Kind == detect.Throughput && symptom.Measure == detect.MeasureRate && symptom.Current > 0
-	if !isLatency && !isLoss || symptom.IsOfBusiestInstance || symptom.IsProvisional || symptom.IsOutbound {
+	if !hasRouteMix(symptom) {
 		return nil
 	}
 	queries := report.PlanMetricQueries(a.scope, symptom)
@@ -41,7 +46,7 @@ func (a *verificationStage) weighRouteMix(ctx context.Context, symptom *detect.S
 		return err
 	}
 	computeMixShare := computeRouteShare
-	if isLoss {
+	if symptom.Kind == detect.Throughput {
 		computeMixShare = computeProbeShare
 	}
 	symptom.Discount(symptom.Baseline + float64(computeMixShare(queries, rows)*(symptom.Current-symptom.Baseline)))

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	screenStep        = findingsStep{remoteStep[[]byte]{"investigate.screen.3", reader.screenServices}}
+	screenStep        = findingsStep{remoteStep[[]byte]{"investigate.screen.4", reader.screenServices}}
 	screenExamination = examination{"screen", reader.examineCoarsely}
 )
 

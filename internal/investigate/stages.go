@@ -15,6 +15,10 @@ type gaps struct {
 	unexplained      []*detect.Symptom
 	// weakSymptoms have too few records to be a cause by themselves.
 	weakSymptoms []*detect.Symptom
+	// refuted are the symptoms that a measurement of further records has refuted. See removeRefutedChanges.
+	refuted []detect.Symptom
+	// hasUnreadHistory means that followUp.readsHistory can show a symptom.
+	hasUnreadHistory bool
 }
 
 // scopeReader is the windows and the services of a request, and reads their records.
@@ -27,6 +31,9 @@ type scopeReader struct {
 	// isFleetWide means that the health of all services was read.
 	isFleetWide bool
 	tenantSize  int // An estimate of the number of its services.
+	followUp    followUp
+	// historyStart is the start of the first cell of the screen with a record of the scope. examineScope sets it.
+	historyStart int64
 }
 
 // screenStage chooses the windows and the services for a request, and reads their health.
@@ -69,12 +76,13 @@ type detectionStage struct {
 
 	// tenantStart, if not zero, is the time of a record of the tenant that precedes all those of the scope.
 	tenantStart int64
-	// historyStart is the start of the first cell of the screen with a record of the scope.
-	historyStart int64
 }
 
 // verificationStage weighs symptoms against the harmless hypotheses that only raw records can tell.
-type verificationStage struct{ *scopeReader }
+type verificationStage struct {
+	*scopeReader
+	*gaps
+}
 
 // dependencyStage adds the symptoms that only the calls of several services together show.
 type dependencyStage struct {
@@ -85,6 +93,7 @@ type dependencyStage struct {
 // outcomeStage adds the failures that successful responses state.
 type outcomeStage struct {
 	*scopeReader
+	*gaps
 	observedFromNanos int64 // As in servicesTask.
 }
 

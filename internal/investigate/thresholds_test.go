@@ -32,9 +32,13 @@ func TestAnalyzeFindsLostThroughputAgainstADistantBaseline(t *testing.T) {
 				}
 			}
 		}
-		checkCauses(t, data.analyze(t, Request{
-			Current: newTestWindow(-900, 0), BaselineOffset: fmt.Sprint(testCase.offsetHours, "h"),
-		}), testCase.expected)
+		result := data.analyze(t, Request{Current: newTestWindow(-900, 0),
+			BaselineOffset: fmt.Sprint(testCase.offsetHours, "h")})
+		if testCase.expected == "" { // The loss can be the time of day, or have begun before the recent records.
+			checkInconclusive(t, result)
+		} else {
+			checkCauses(t, result, testCase.expected)
+		}
 	}
 }
 

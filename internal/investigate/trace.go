@@ -57,7 +57,9 @@ func (a *traceStage) traceSymptoms(ctx context.Context) ([]*localize.CallPath, e
 	callPaths = append(callPaths, whole...)
 	untracedGroups := a.scope.GroupUntracedSymptoms(groups[:min(len(groups), maxSampleCount)], callPaths, traceSampleSize)
 	ownCallPaths, err := a.traceGroups(ctx, untracedGroups[:min(len(untracedGroups), maxSampleCount)])
-	return a.scope.RemoveUnreachedNamespaces(append(callPaths, ownCallPaths...)), err
+	callPaths, unreached := a.scope.RemoveUnreachedNamespaces(append(callPaths, ownCallPaths...))
+	a.refuted = append(a.refuted, unreached...)
+	return callPaths, err
 }
 
 // traceGroups reads one sample for each of groups, and adds the calls in them to the graph.

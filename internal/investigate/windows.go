@@ -177,20 +177,27 @@ func (p precision) layOutCells(windows windowPair) cellLayout {
 		layout.Grids = p.divideWindow(baseline)
 	}
 	layout.CurrentStart = layout.Grids.CountCells()
-	layout.Grids = append(layout.Grids, p.divideWindow(current)...)
+	layout.Grids = append(layout.Grids, divideRange(current, min(p.selectLevel(current), maxCurrentLevel))...)
 	return layout
 }
 
 var cellSteps = []int64{10 * second, minute, 5 * minute, hour, 6 * hour, day}
 
+// maxCurrentLevel selects cells of 5 minutes from cellSteps. Longer ones would dilute an outage in a long current
+// window.
+const maxCurrentLevel = 2
+
 // divideWindow covers times with about cellsPerWindow cells at most, and with shorter ones at its edges.
 func (p precision) divideWindow(times model.TimeRange) summary.Grids {
-	level := 0
+	return divideRange(times, p.selectLevel(times))
+}
+
+func (p precision) selectLevel(times model.TimeRange) (level int) {
 	for level < len(cellSteps)-1 &&
 		times.End-times.Start > max(p.cellsPerWindow*cellSteps[level], 3*cellSteps[level+1]) {
 		level++
 	}
-	return divideRange(times, level)
+	return level
 }
 
 func divideRange(times model.TimeRange, level int) summary.Grids {

@@ -99,6 +99,13 @@ func (s *scanner) findWorstEpisode(cells Interval) Interval {
 	total := s.sumCells(cells)
 	worst := findMaxExcess(s.series, &s.test, cells, total.GetLevel())
 	during := s.sumCells(worst)
+	if level := total.GetLevel(); s.test.ComputeEffect(total.subtract(during).GetLevel(),
+		during.GetLevel()) < minEffect {
+		// Among many cells, those that exceed the level by chance dilute a short episode.
+		worst = findMaxExcess(s.series, &s.test, cells,
+			level+float64(s.test.getSign()*minEffect*s.test.getMargin(level)))
+		during = s.sumCells(worst)
+	}
 	if rest := total.subtract(during).GetLevel(); s.test.ComputeEffect(rest, during.GetLevel()) >= minEffect {
 		// A large episode is dated by its own level, so that noise does not extend it.
 		worst = cmp.Or(findMaxExcess(s.series, &s.test, worst, s.test.getBoundary(rest, during.GetLevel())), worst)

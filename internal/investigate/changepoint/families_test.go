@@ -91,14 +91,13 @@ func TestScanFindsFaultsAndNoUsualVariation(t *testing.T) {
 	}
 }
 
-func TestOnsetCellsAndDetectionLimitHoldForSteps(t *testing.T) {
-	const caseCount, usualRate = 200, 0.01
+func TestOnsetCellsHoldForSteps(t *testing.T) {
+	const caseCount, usualRate, addedRate = 200, 0.01, 0.1
 	timeline, foundCount, containedCount := newFamilyTimeline(), 0, 0
 	for seed := range uint64(caseCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		limit := timeline.FindDetectionLimit(drawCounts(random, func(int) float64 { return usualRate }), errorTest, 7, 1)
 		shift := timeline.Scan(drawCounts(random, func(cell int) float64 {
-			return usualRate + limit*float64(cell/timeline.CurrentStart)
+			return usualRate + addedRate*float64(cell/timeline.CurrentStart)
 		}), errorTest)
 		if shift.IsSignificant() {
 			foundCount++

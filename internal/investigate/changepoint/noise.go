@@ -121,12 +121,7 @@ func (s *scanner) measureEvidence(shift *Shift) {
 			n = later
 		}
 	}
-	s.weighNoise(shift, n, s.sumCells(shift.Cells))
-}
-
-// weighNoise is measureEvidence for the noise n, if the cells of shift sum to after.
-func (s *scanner) weighNoise(shift *Shift, n noise, after Sample) {
-	before := s.sumCells(shift.BaselineCells)
+	before, after := s.sumCells(shift.BaselineCells), s.sumCells(shift.Cells)
 	difference, deviance := after.GetLevel()-before.GetLevel(), s.test.computeDeviance(before, after)
 	if deviance == 0 {
 		return
@@ -146,31 +141,4 @@ func (s *scanner) weighNoise(shift *Shift, n noise, after Sample) {
 		floor := s.test.MinDifference
 		shift.Evidence += float64(TailIndex * portable.Log((before.add(after).GetLevel()+floor)/(before.GetLevel()+floor)))
 	}
-}
-
-// FindDetectionLimit returns the least change of level to which Scan gives minEvidence in about 9 of 10 cases, if it
-// lasts for the whole current window. It returns 0 if either window has no data, or no change up to maxChange does.
-func (t *Timeline) FindDetectionLimit(series Series, test Test, minEvidence, maxChange float64) float64 {
-	const stepFactor, powerZ = 1.2, 1.3
-	s := t.acquireScanner(series, test)
-	defer s.release()
-	shift, history := Shift{Cells: series.trim(t.GetCurrent())}, s.getHistory(t.CurrentStart)
-	if shift.Cells.IsEmpty() || history.IsEmpty() {
-		return 0
-	}
-	shift.BaselineCells = s.selectRecentCells(history, shift.Cells)
-	usual, weight := s.sumCells(shift.BaselineCells).GetLevel(), s.sumCells(shift.Cells).Weight
-	n := s.measureNoise(history, t.GetDuration(shift.Cells))
-	minEvidence += portable.Log(float64(len(t.Cells) - t.CurrentStart))
-	for change := test.getMargin(usual); change < maxChange; change *= stepFactor {
-		level := usual + float64(test.getSign()*change)
-		if test.Distribution == Binomial && level > 1 {
-			break
-		}
-		s.weighNoise(&shift, n, Sample{level * weight, weight})
-		if shift.Evidence >= minEvidence && (test.TailRate == 0 || test.TailRate*change*weight >= minEvidence) {
-			return min(change*(1+powerZ/shift.Z), maxChange)
-		}
-	}
-	return 0
 }

@@ -18,11 +18,8 @@ type keyedFindings Findings
 
 var findingsPool = sync.Pool{New: func() any { return new(Findings) }}
 
-func (f *Findings) listFloats() [4 + model.SignalCount]*float64 {
-	return [...]*float64{
-		&f.Score, &f.CurrentSpanRate, &f.MinDetectable.FailureShare, &f.MinDetectable.LatencyRatio,
-		&f.Rates[0], &f.Rates[1], &f.Rates[2],
-	}
+func (f *Findings) listFloats() [2 + model.SignalCount]*float64 {
+	return [...]*float64{&f.Score, &f.CurrentSpanRate, &f.Rates[0], &f.Rates[1], &f.Rates[2]}
 }
 
 // MarshalBinary is Encode.

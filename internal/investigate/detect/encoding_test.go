@@ -47,7 +47,7 @@ func TestHasScreeningSignsCoversEachOptionalFieldOfTheScreen(t *testing.T) {
 		f := findings.ReduceToScreening()
 		healthy := Findings{
 			Service: f.Service, Peers: f.Peers, BaselineRecords: f.BaselineRecords, CurrentRecords: f.CurrentRecords,
-			Rates: f.Rates, CurrentSpanRate: f.CurrentSpanRate, Extent: f.Extent, MinDetectable: f.MinDetectable,
+			Rates: f.Rates, CurrentSpanRate: f.CurrentSpanRate, Extent: f.Extent,
 			HasCalls: f.HasCalls, IsConsumer: f.IsConsumer, IsUneventful: f.IsUneventful,
 		}
 		if expected := string(f.Encode()) != string(healthy.Encode()); f.HasScreeningSigns() != expected {

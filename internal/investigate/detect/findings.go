@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // RecordCounts is a number of records for each signal.
@@ -36,8 +37,7 @@ type Findings struct {
 	Extent   model.TimeRange `cbor:"9,keyasint,omitzero"`
 	HasCalls bool            `cbor:"10,keyasint,omitempty"`
 	// MissingSpans is the time in which spans have stopped although other signals show the usual requests.
-	MissingSpans  model.TimeRange `cbor:"11,keyasint,omitzero"`
-	MinDetectable DetectionLimits `cbor:"36,keyasint,omitzero"`
+	MissingSpans model.TimeRange `cbor:"11,keyasint,omitzero"`
 	// OverflowMetrics has the Name of each health metric with summary.Metric.IsOverflow and a current point.
 	OverflowMetrics []string `cbor:"30,keyasint,omitempty"`
 	// UnusableCounter is the result of findUnusableCounter.
@@ -69,13 +69,6 @@ type Findings struct {
 	RetiredFailures model.TimeRange `cbor:"35,keyasint,omitzero"`
 	// HasInternalRequests means that most requests are root spans of the kind INTERNAL.
 	HasInternalRequests bool `cbor:"32,keyasint,omitempty"`
-}
-
-// DetectionLimits is about the least degradation of all requests that is a symptom if it fills the current window.
-// A limit is zero if either window has no requests.
-type DetectionLimits struct {
-	FailureShare float64 `cbor:"1,keyasint"` // Beyond that of the baseline.
-	LatencyRatio float64 `cbor:"2,keyasint"`
 }
 
 // Input is the rollups of one service on the cells of a Timeline.
@@ -161,6 +154,24 @@ func (f *Findings) AdoptOnsets(
 	}
 }
 
+// AdoptLossEvidence raises the evidence of the lost throughput of f to that in longer, the findings of a longer
+// timeline.
+// A short baseline cannot show that such episodes are unusual.
+func (f *Findings) AdoptLossEvidence(
+	timeline *changepoint.Timeline, longer *Findings, longerTimeline *changepoint.Timeline,
+) {
+	for index := range f.Symptoms {
+		symptom := &f.Symptoms[index]
+		for _, other := range longer.Symptoms {
+			if other.Kind == Throughput && other.HasOnset && other.HasSameSeries(symptom) && symptom.IsSignificant() &&
+				other.Evidence > symptom.Evidence &&
+				longerTimeline.GetTimes(other.Cells).Overlaps(timeline.GetTimes(symptom.Cells)) {
+				symptom.Evidence, symptom.MaxEvidence = other.Evidence, other.MaxEvidence
+			}
+		}
+	}
+}
+
 // AdoptRecurrences limits the evidence of the symptoms of f that longer, the findings of a longer timeline, sees recur.
 func (f *Findings) AdoptRecurrences(timeline *changepoint.Timeline, longer *Findings, longerTimeline *changepoint.Timeline) {
 	for index := range f.Symptoms {
@@ -212,9 +223,6 @@ func FindSymptoms(input Input) *Findings {
 	d.findings.UnusableCounter = findUnusableCounter(d.Timeline, d.Summary)
 	d.separateProbes()
 	d.findRollouts()
-	if d.hasRecords(model.Traces) {
-		d.measureDetectionLimits()
-	}
 	if d.findings.HasCalls = hasSpans(d.Summary.Calls); d.hasRecords(model.Traces) {
 		d.examineSpans()
 		d.measureDegradation()
@@ -227,13 +235,12 @@ func FindSymptoms(input Input) *Findings {
 	}
 	d.examineInstances()
 	d.examineFoldedGroups()
-	hasRequests := HasRequests(d.Timeline, d.Summary)
 	for _, symptom := range input.MetricSymptoms {
 		if symptom.Kind == Traffic {
 			d.findings.Observations = append(d.findings.Observations, symptom)
 			continue
 		}
-		if hasRequests && (symptom.Kind == Latency || symptom.Kind == Throughput) {
+		if (symptom.Kind == Latency || symptom.Kind == Throughput) && d.isShownBySpans(&symptom) {
 			continue // Spans show these for each operation.
 		}
 		if symptom.Kind == Latency && symptom.IsOutbound && symptom.Peer == "" {
@@ -278,10 +285,36 @@ func (d *detector) verifyOngoing(symptom *Symptom, shift *changepoint.Shift) boo
 	return shift.IsOngoing || shift.Cells.End > d.Timeline.CurrentStart
 }
 
-// HasRequests reports whether both windows have request spans, which then replace the metrics of latency and
-// throughput.
+// HasRequests reports whether both windows have request spans.
 func HasRequests(timeline *changepoint.Timeline, rollups *summary.Summary) bool {
 	return hasSpans(rollups.Requests[:timeline.CurrentStart]) && hasSpans(rollups.Requests[timeline.CurrentStart:])
+}
+
+// HasAllRequests reports whether the request spans stand for most requests in the baseline, of which the metrics count
+// metricRates, if that is not nil. They then replace the metrics of latency and throughput. A service can also trace
+// only its probes, some routes, or a fixed number of requests.
+func HasAllRequests(timeline *changepoint.Timeline, rollups *summary.Summary, metricRates changepoint.Series) bool {
+	var spanCount, metricCount float64
+	for cell := 0; cell < timeline.CurrentStart && metricRates != nil; cell++ {
+		if spans := &rollups.Requests[cell]; metricRates[cell].Weight > 0 {
+			spanCount += spans.GetAdjustedCount()
+			metricCount += float64(metricRates[cell].GetLevel() * timeline.GetSeconds(cell))
+		}
+	}
+	hasOnlyProbes := rollups.Operations != nil &&
+		!slices.ContainsFunc(rollups.Operations, func(operation summary.Operation) bool {
+			return operation.Role == semconv.RoleEntry && !semconv.IsProbe(operation.Name)
+		})
+	return HasRequests(timeline, rollups) && !hasOnlyProbes && 2*spanCount >= metricCount
+}
+
+// isShownBySpans reports whether the spans have a definite symptom of the kind and the time of symptom, a metric's.
+func (d *detector) isShownBySpans(symptom *Symptom) bool {
+	return slices.ContainsFunc(d.findings.Symptoms, func(other Symptom) bool {
+		return other.Signal == model.Traces && other.Kind == symptom.Kind && !other.IsProvisional &&
+			other.IsSignificant() &&
+			other.Cells.Overlaps(symptom.Cells)
+	})
 }
 
 func (d *detector) findOverflowMetrics() {

@@ -37,7 +37,7 @@ func (d *detector) examineInstances() {
 func (d *detector) examineGroups(groups []summary.Instance) {
 	failures := groupSymptom{Symptom: Symptom{Kind: Failures, Unit: UnitRatio}, groupCount: len(groups)}
 	latency := groupSymptom{Symptom: Symptom{Kind: Latency, Unit: UnitMillis}, groupCount: len(groups)}
-	test := newDurationTest(estimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart]), GroupLatencyRatio)
+	test := newDurationTest(EstimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart]), GroupLatencyRatio)
 	test.BurstFactor, test.SlowDeviation = LongBurstFactor, test.SlowDeviation/2 // A process warms up, and all share most of the drift.
 	if shared := d.findRequestSymptom(Latency); shared != nil {                  // A delay of all groups dilutes that of one.
 		test.MinDifference *= max(shared.Baseline/shared.Current, 0.25)
@@ -49,7 +49,7 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 			d.addGroupShift(&latency, group, d.scanGroupLatency(group, d.limitSearch(test, len(groups))))
 		}
 	}
-	for index := 0; index < len(groups) && !failures.IsSignificant() && d.Timeline.IsOpen; index++ {
+	for index := 0; index < len(groups) && !failures.IsSignificant(); index++ {
 		d.addGroupShift(&failures, &groups[index], d.findStandingFailures(&groups[index]))
 	}
 	failures.IsProvisional = failures.BaselineCells.IsEmpty() // The host can have its own kind of requests.

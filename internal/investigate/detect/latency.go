@@ -25,7 +25,7 @@ func (d *detector) examineLatency(spans *stratum) {
 		symptom := spans.Symptom
 		symptom.Kind, symptom.Unit, symptom.BadRate = Latency, UnitMillis, d.getSpanRate(spans.cells, &shift)/3
 		d.examineEscalation(symptom, d.series, &shift,
-			newDurationSearch(estimateLevelVariance(spans.cells[:d.Timeline.CurrentStart])))
+			newDurationSearch(EstimateLevelVariance(spans.cells[:d.Timeline.CurrentStart])))
 		symptom.IsProvisional = shift.Current < getDegradedMillis(shift.Baseline)
 		if d.addSymptom(symptom, shift, requestSeverity) && !symptom.IsProvisional && shift.Evidence >= ClearEvidence {
 			return
@@ -37,7 +37,8 @@ func (d *detector) examineLatency(spans *stratum) {
 // scanDurations returns the rise of the typical duration of spans to latencyRatio times its baseline plus floorMillis,
 // if its logarithm usually varies by drift. It leaves the scanned levels in d.series.
 func (d *detector) scanDurations(spans *stratum, floorMillis, drift float64) changepoint.Shift {
-	test := d.limitSearch(newDurationTest(estimateLevelVariance(spans.cells[:d.Timeline.CurrentStart]), latencyRatio), spans.peerCount)
+	test := d.limitSearch(newDurationTest(EstimateLevelVariance(spans.cells[:d.Timeline.CurrentStart]), latencyRatio),
+		spans.peerCount)
 	test.SlowDeviation = drift * levelsPerLog
 	shift := d.Timeline.Scan(d.fillMeans(spans.cells, getLevelSum), test)
 	if shift.Cells.IsEmpty() {
@@ -60,7 +61,7 @@ func (d *detector) scanDurations(spans *stratum, floorMillis, drift float64) cha
 		// The current failures need not be fast.
 		shift.Effect = min(shift.Effect, test.ComputeEffect(shift.Baseline, float64(levelsPerLog*portable.Log(1+meanMicros))))
 	}
-	shift.Discount(shift.Baseline + spans.estimateMixRise(&shift, getLevelSum))
+	shift.Discount(shift.Baseline + d.estimateMixRise(spans, &shift, getLevelSum))
 	shift.PayForSearch(spans.peerCount)
 	return convertToMillis(shift, latencyRatio, floorMillis)
 }
@@ -97,8 +98,8 @@ func FindDurationShift(
 	return convertToMillis(timeline.Scan(levels, newDurationTest(variance, ratio)), ratio, floorMillis)
 }
 
-// estimateLevelVariance returns the variance of summary.GetLevel within each of cells.
-func estimateLevelVariance(cells []summary.SpanCell) float64 {
+// EstimateLevelVariance returns the variance of summary.GetLevel within each of cells.
+func EstimateLevelVariance(cells []summary.SpanCell) float64 {
 	// A few spans can all have taken the same path, so the estimate starts from a deviation of a factor of e.
 	const priorSpanCount = 3
 	squares := changepoint.Sample{Sum: priorSpanCount * levelsPerLog * levelsPerLog, Weight: priorSpanCount}
@@ -122,7 +123,7 @@ func (d *detector) examineSlowShare(spans *stratum) {
 	symptom, slowShare, means := spans.Symptom, shift.Current-shift.Baseline, d.fillMeans(spans.cells, getDurationMicros)
 	symptom.Kind, symptom.Unit, symptom.BadRate = Latency, UnitMillis, slowShare*d.getSpanRate(spans.cells, &shift)/2
 	shift.Baseline, shift.Current = means.Sum(shift.BaselineCells).GetLevel()/1000, means.Sum(shift.Cells).GetLevel()/1000
-	riseMillis := shift.Current - shift.Baseline - spans.estimateMixRise(&shift, getDurationMicros)/1000
+	riseMillis := shift.Current - shift.Baseline - d.estimateMixRise(spans, &shift, getDurationMicros)/1000
 	if riseMillis < slowShare*(float64((latencyRatio-1)*shift.Baseline)+latencyFloorMillis) {
 		return // The spans have only just crossed the power of two.
 	}
@@ -171,7 +172,7 @@ func (d *detector) scanSlowShares(spans *stratum) (clearest changepoint.Shift) {
 		addedOctave = octave
 		shift := d.Timeline.Scan(d.series, test)
 		if scannedCount, scanCount = slowCount, scanCount+1; shift.IsClearerThan(&clearest) {
-			shift.Discount(shift.Baseline + spans.estimateMixRise(&shift, getSlowCount))
+			shift.Discount(shift.Baseline + d.estimateMixRise(spans, &shift, getSlowCount))
 		}
 		if shift.IsClearerThan(&clearest) {
 			clearest = shift
@@ -188,8 +189,8 @@ func (d *detector) scanSlowShares(spans *stratum) (clearest changepoint.Shift) {
 // more of them over a threshold, and that part has only the evidence of the typical duration.
 func (d *detector) weighDrift(spans *stratum, shift *changepoint.Shift) {
 	const oddsPerDeviation = 2.5 // The slope of the log odds in the tail of a normal distribution.
-	variance := max(estimateLevelVariance(spans.cells[shift.BaselineCells.First:shift.BaselineCells.End]), 1)
-	if estimateLevelVariance(spans.cells[shift.Cells.First:shift.Cells.End]) > 2*variance {
+	variance := max(EstimateLevelVariance(spans.cells[shift.BaselineCells.First:shift.BaselineCells.End]), 1)
+	if EstimateLevelVariance(spans.cells[shift.Cells.First:shift.Cells.End]) > 2*variance {
 		return // A drift does not widen the distribution.
 	}
 	levels := d.fillMeans(spans.cells, getLevelSum)

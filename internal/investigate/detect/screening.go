@@ -12,7 +12,7 @@ func (f *Findings) ReduceToScreening() *Findings {
 	screening := &Findings{
 		Service: f.Service, Score: f.Score, Symptoms: f.Symptoms, Peers: f.Peers, BaselineRecords: f.BaselineRecords,
 		CurrentRecords: f.CurrentRecords, Rates: f.Rates, CurrentSpanRate: f.CurrentSpanRate, Extent: f.Extent,
-		HasCalls: f.HasCalls, MinDetectable: f.MinDetectable, OverflowMetrics: f.OverflowMetrics, IsConsumer: f.IsConsumer,
+		HasCalls: f.HasCalls, OverflowMetrics: f.OverflowMetrics, IsConsumer: f.IsConsumer,
 		SuspectPeers: f.SuspectPeers, UnusableCounter: f.UnusableCounter,
 	}
 	if f.HasNewSeries {
@@ -42,6 +42,11 @@ func (f *Findings) ComputeScore(timeline *changepoint.Timeline, minEvidence floa
 	for index := range f.Symptoms {
 		if symptom := &f.Symptoms[index]; !symptom.CanBeTimeOfDay(timeline) {
 			score = max(score, symptom.ComputeScore(minEvidence))
+		} else if !timeline.IsOpen {
+			// Only the details search for its onset. The greatest losses precede the others, but displace no clear
+			// symptom.
+			sizeScore := 1 - float64((1-MinSuspectScore)*symptom.Current/symptom.Baseline)
+			score = max(score, min(symptom.ComputeScore(minEvidence), sizeScore, math.Nextafter(1, 0)))
 		}
 	}
 	return score

@@ -1,7 +1,6 @@
 package detect
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -72,6 +71,13 @@ func (d *detector) separateProbes() {
 			d.requests[cell].Subtract(&probe.Cells[cell])
 		}
 	}
+}
+
+// RemoveProbes returns the requests of rollups without the probes, unless it has no others.
+func RemoveProbes(rollups *summary.Summary) []summary.SpanCell {
+	d := detector{Input: Input{Summary: rollups}}
+	d.separateProbes()
+	return d.requests
 }
 
 // examineSpans scans all requests together, each operation, each probe, and the calls to each peer.
@@ -234,7 +240,7 @@ func (d *detector) examineShare(spans *stratum, kind Kind, test changepoint.Test
 	if shift.Cells.IsEmpty() {
 		return
 	}
-	shift.Discount(shift.Baseline + spans.estimateMixRise(&shift, getCount))
+	shift.Discount(shift.Baseline + d.estimateMixRise(spans, &shift, getCount))
 	shift.PayForSearch(spans.peerCount)
 	symptom := spans.Symptom
 	symptom.Kind, symptom.Unit = kind, UnitRatio
@@ -243,35 +249,65 @@ func (d *detector) examineShare(spans *stratum, kind Kind, test changepoint.Test
 		d.findings.SuspectPeers = append(d.findings.SuspectPeers, SuspectPeer{symptom.Peer, Failures})
 	}
 	symptom.BadRate = (shift.Current - shift.Baseline) * d.getSpanRate(spans.cells, &shift)
-	symptom.IsAdditional = kind == Rejections && AreAdditional(&shift, d.fillSeries(func(cell int) (float64, float64) {
-		if !d.isActive(cell) {
-			return 0, 0
-		}
-		return spans.cells[cell].GetAdjustedCount(), d.Timeline.GetSeconds(cell)
-	}).ComputeRatio(&shift))
+	symptom.IsAdditional = kind == Rejections && AreAdditional(&shift, d.measureRateRatio(spans.cells, &shift))
 	d.addSymptom(symptom, shift, maxSeverity)
 }
 
-// estimateMixRise returns the rise of the mean of getSum during shift if each operation had kept the mean of its
-// baseline. That includes a few average spans, so that a rare operation has one.
-func (s *stratum) estimateMixRise(shift *changepoint.Shift, getSum spanSum) float64 {
-	const priorSpanCount = 2
-	all, currentCount := sumField(s.cells, shift.BaselineCells, getSum), sumField(s.cells, shift.Cells, getSum).Weight
-	var rise, newRise float64
-	addedCount := 0 // Of operations. One that replaces another is no addition.
-	for _, operation := range s.operations {
-		before, after := sumField(operation.Cells, shift.BaselineCells, getSum), sumField(operation.Cells, shift.Cells, getSum)
-		rise += after.Weight * (before.Sum - float64(all.GetLevel()*before.Weight)) / (before.Weight + priorSpanCount)
-		if before.Weight == 0 && IsNewOperation(after.Weight/currentCount, all.Weight) {
-			newRise, addedCount = newRise+after.Sum-float64(all.GetLevel()*after.Weight), addedCount+1
-		} else if after.Weight == 0 && IsNewOperation(before.Weight/all.Weight, currentCount) {
-			addedCount--
+// measureRateRatio returns the rate of the spans of cells before sampling, during shift relative to its baseline.
+func (d *detector) measureRateRatio(cells []summary.SpanCell, shift *changepoint.Shift) float64 {
+	var rates [2]changepoint.Sample
+	for window, interval := range [...]changepoint.Interval{shift.BaselineCells, shift.Cells} {
+		for cell := interval.First; cell < interval.End; cell++ {
+			if d.Summary.Activity == nil || d.isActive(cell) { // PooledCalls have no activity.
+				rates[window].Sum += cells[cell].GetAdjustedCount()
+				rates[window].Weight += d.Timeline.GetSeconds(cell)
+			}
 		}
 	}
-	if s.Kind == Latency && addedCount > 0 { // A new operation can take any time, but should not fail.
-		rise += newRise
+	if rates[0].Sum == 0 {
+		return 1
 	}
-	return rise / max(currentCount, 1)
+	return rates[1].GetLevel() / rates[0].GetLevel()
+}
+
+// estimateMixRise returns the rise of the mean of getSum during shift if each operation of spans had kept the mean of
+// its baseline. That includes a few average spans, so that a rare operation has one. Bad outcomes and new operations
+// that have displaced the usual requests are no new mix.
+func (d *detector) estimateMixRise(spans *stratum, shift *changepoint.Shift, getSum spanSum) float64 {
+	const priorSpanCount = 2
+	if len(spans.operations) == 0 {
+		return 0
+	}
+	all, current := sumField(spans.cells, shift.BaselineCells, getSum), sumField(spans.cells, shift.Cells, getSum)
+	var rise, newRise, newCount float64
+	for _, operation := range spans.operations {
+		before, after := sumField(operation.Cells, shift.BaselineCells, getSum), sumField(operation.Cells, shift.Cells, getSum)
+		rise += after.Weight * (before.Sum - float64(all.GetLevel()*before.Weight)) / (before.Weight + priorSpanCount)
+		if before.Weight == 0 && IsNewOperation(after.Weight/current.Weight, all.Weight) {
+			newRise, newCount = newRise+after.Sum-float64(all.GetLevel()*after.Weight), newCount+after.Weight
+		}
+	}
+	switch demandRatio := d.measureRateRatio(spans.cells, shift); {
+	case spans.Kind != Latency && computeUsualLoss((1-current.GetLevel())/(1-all.GetLevel()),
+		demandRatio) >= RejectionTest.MaxDifference:
+		return 0
+	case spans.Kind == Latency && computeUsualLoss(1-newCount/current.Weight, demandRatio) < 1-1/partialLossRatio &&
+		!hasRetiredOperation(spans, shift):
+		rise += newRise // A new operation can take any time, but should not fail.
+	}
+	return rise / max(current.Weight, 1)
+}
+
+// hasRetiredOperation reports whether an operation of spans has disappeared during shift, so that a new one can be its
+// successor.
+func hasRetiredOperation(spans *stratum, shift *changepoint.Shift) bool {
+	usualCount, currentCount := sumCells(spans.cells, shift.BaselineCells).Count,
+		sumCells(spans.cells, shift.Cells).Count
+	return slices.ContainsFunc(spans.operations, func(operation summary.Operation) bool {
+		return sumCells(operation.Cells, shift.Cells).Count == 0 &&
+			IsNewOperation(float64(sumCells(operation.Cells, shift.BaselineCells).Count)/float64(usualCount),
+				float64(currentCount))
+	})
 }
 
 // IsNewOperation reports whether an operation that has share of the requests is absent from requestCount others beyond
@@ -288,18 +324,6 @@ func sumField(cells []summary.SpanCell, interval changepoint.Interval, getSum sp
 
 func sumCells(cells []summary.SpanCell, interval changepoint.Interval) summary.SpanCell {
 	return summary.SumSpanCells(cells[interval.First:interval.End])
-}
-
-// measureDetectionLimits sets MinDetectable. Without Input.MinEvidence, the limits hold in a scope of any size.
-func (d *detector) measureDetectionLimits() {
-	const maxOctaveCount = 7
-	limits, minEvidence := &d.findings.MinDetectable, cmp.Or(d.MinEvidence, ClearEvidence)
-	limits.FailureShare = d.Timeline.FindDetectionLimit(d.fillMeans(d.requests, getFailureCount), FailureTest, minEvidence, 1)
-	levels, test := d.fillMeans(d.requests, getLevelSum), newDurationTest(estimateLevelVariance(d.requests), latencyRatio)
-	usualMillis := getLevelMillis(levels.Sum(changepoint.Interval{End: d.Timeline.CurrentStart}).GetLevel())
-	if rise := d.Timeline.FindDetectionLimit(levels, test, minEvidence, maxOctaveCount*summary.LevelsPerOctave); rise > 0 {
-		limits.LatencyRatio = max(getLevelMillis(rise)/getLevelMillis(0), getDegradedMillis(usualMillis)/usualMillis)
-	}
 }
 
 func (d *detector) hasInternalRequests() bool {

@@ -53,10 +53,11 @@ func (d *detector) examineTraffic() {
 		return
 	}
 	// Spans also stop when sampling changes or an exporter fails, so the other signals decide.
-	other, isKnown := d.compareOtherTraffic(&drop)
+	other, witness, isKnown := d.compareOtherTraffic(&drop)
 	const minMissingZ = 7
 	if isKnown && 2*other.Current/other.Baseline >= 1+drop.Current/drop.Baseline {
-		if drop.IsSignificant() && drop.Z >= minMissingZ && !isPartial {
+		if drop.IsSignificant() && drop.Z >= minMissingZ &&
+			(!isPartial || witness == model.Logs) { // Logs can be of other work.
 			d.findings.MissingSpans = d.Timeline.GetTimes(drop.Cells)
 		}
 		return
@@ -177,9 +178,11 @@ func (d *detector) fillRequestRates() changepoint.Series {
 
 // compareOtherTraffic compares the request counters, or else the logs, during drop with their baseline. The result is
 // unknown if the service has neither, or if it sends nothing at all during drop.
-func (d *detector) compareOtherTraffic(drop *changepoint.Shift) (other changepoint.Shift, isKnown bool) {
+func (d *detector) compareOtherTraffic(
+	drop *changepoint.Shift,
+) (other changepoint.Shift, signal model.Signal, isKnown bool) {
 	if d.findings.Extent.End <= d.Timeline.Cells[drop.Cells.First].End {
-		return other, false
+		return other, signal, false
 	}
 	logs := d.fillSeries(func(cell int) (float64, float64) {
 		if !d.isDelivered(model.Logs, cell) || !d.isActive(cell) {
@@ -187,23 +190,26 @@ func (d *detector) compareOtherTraffic(drop *changepoint.Shift) (other changepoi
 		}
 		return float64(d.Summary.Activity[cell].LogCount), d.Timeline.GetSeconds(cell)
 	})
-	// A log rate below minRateRatio of the request rate does not measure requests.
-	const minRateRatio = 0.1
-	for _, series := range [...]changepoint.Series{d.GetMetricTraffic(), logs} {
-		if series == nil {
+	// Records below minRateRatio of the request rate do not count the requests.
+	for _, source := range [...]struct {
+		signal       model.Signal
+		rates        changepoint.Series
+		minRateRatio float64
+	}{{model.Metrics, d.GetMetricTraffic(), 0.1}, {model.Logs, logs, 0.5}} {
+		if source.rates == nil {
 			continue
 		}
-		before, after := series.Sum(drop.BaselineCells), series.Sum(drop.Cells)
-		if before.GetLevel() > minRateRatio*drop.Baseline && after.Weight > 0 {
+		before, after := source.rates.Sum(drop.BaselineCells), source.rates.Sum(drop.Cells)
+		if before.GetLevel() > source.minRateRatio*drop.Baseline && after.Weight > 0 {
 			// Counters include the probes, which go on.
 			probeShare := 1 - float64(sumCells(d.requests, drop.BaselineCells).Count)/float64(sumCells(d.Summary.Requests, drop.BaselineCells).Count)
 			other = changepoint.CompareSamples(before, after, LossTest)
 			probeRate := float64(probeShare * other.Baseline)
 			other.Baseline, other.Current = other.Baseline-probeRate, other.Current-probeRate
-			return other, true
+			return other, source.signal, true
 		}
 	}
-	return other, false
+	return other, signal, false
 }
 
 // examineCallRatio tests the number of calls to one peer for each request.
@@ -296,7 +302,15 @@ func (d *detector) examineSilence() {
 // demandRatio is the rate of all requests relative to the baseline. It must have risen by more than demand varies.
 func AreAdditional(shift *changepoint.Shift, demandRatio float64) bool {
 	addedShare := float64(demandRatio*shift.Current) - shift.Baseline
-	return addedShare >= 1-1/partialLossRatio && 2*math.Abs(demandRatio-1-addedShare) < addedShare
+	return addedShare >= 1-1/partialLossRatio && 2*math.Abs(demandRatio-1-addedShare) < addedShare &&
+		computeUsualLoss((1-shift.Current)/(1-shift.Baseline), demandRatio) < RejectionTest.MaxDifference
+}
+
+// computeUsualLoss returns the share of the usual requests that others have replaced. usualShareRatio is their share
+// relative to the baseline, and demandRatio the rate of all requests. A hypothesis of added requests, such as a
+// crawler, a busier route or a new operation, predicts that the usual ones keep their rate.
+func computeUsualLoss(usualShareRatio, demandRatio float64) float64 {
+	return 1 - float64(usualShareRatio*max(demandRatio, 1))
 }
 
 // IsInvalidRequest reports whether httpStatus rejects a request for what it is, unlike a decline or a rate limit.

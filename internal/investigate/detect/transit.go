@@ -18,7 +18,8 @@ func FindTransitDelay(timeline *changepoint.Timeline, cellsByCallee map[string][
 		for cell := range levels {
 			levels[cell] = changepoint.Sample{Sum: float64(cells[cell].LevelSum), Weight: float64(cells[cell].Count)}
 		}
-		shift := FindDurationShift(timeline, levels, estimateLevelVariance(cells[:timeline.CurrentStart]), degradedRatio, degradedMillis)
+		shift := FindDurationShift(timeline, levels, EstimateLevelVariance(cells[:timeline.CurrentStart]),
+			degradedRatio, degradedMillis)
 		if shift.PayForSearch(len(cellsByCallee)); shift.IsClearerThan(&symptom.Shift) {
 			symptom.Shift, symptom.Callee, symptom.Severity = shift, callee, ComputeSeverity(&shift, requestSeverity)
 			symptom.BadRate = levels.Sum(shift.Cells).Weight / timeline.GetDuration(shift.Cells).Seconds()

@@ -10,9 +10,9 @@ import (
 )
 
 // RemoveUnreachedNamespaces removes the symptoms of a callee that only shares its name with the one that Root calls,
-// and returns the remaining callPaths. Logs and metrics belong to that namespace only if they start with its
-// degradation.
-func (s *Scope) RemoveUnreachedNamespaces(callPaths []*CallPath) []*CallPath {
+// and returns the remaining callPaths and those symptoms. Logs and metrics belong to that namespace only if they start
+// with its degradation.
+func (s *Scope) RemoveUnreachedNamespaces(callPaths []*CallPath) (_ []*CallPath, removed []detect.Symptom) {
 	isReached, tracedSymptoms := map[string]bool{}, map[string][]*detect.Symptom{}
 	for _, callPath := range callPaths {
 		if name := callPath.Symptom.Service; s.Root != "" && name != s.Root && s.Services[name].IsShared {
@@ -24,12 +24,19 @@ func (s *Scope) RemoveUnreachedNamespaces(callPaths []*CallPath) []*CallPath {
 	for name, unreached := range tracedSymptoms {
 		s.Services[name].Symptoms = slices.DeleteFunc(slices.Clone(s.Services[name].Symptoms),
 			func(symptom detect.Symptom) bool {
-				return symptom.IsTraceable() || slices.ContainsFunc(unreached, func(other *detect.Symptom) bool {
-					return s.HaveSameOnset(&symptom, other)
-				})
+				isUnreached := symptom.IsTraceable() ||
+					slices.ContainsFunc(unreached, func(other *detect.Symptom) bool {
+						return s.HaveSameOnset(&symptom, other)
+					})
+				if isUnreached {
+					removed = append(removed, symptom)
+				}
+				return isUnreached
 			})
 	}
-	return slices.DeleteFunc(callPaths, func(callPath *CallPath) bool { return tracedSymptoms[callPath.Symptom.Service] != nil })
+	return slices.DeleteFunc(callPaths, func(callPath *CallPath) bool {
+		return tracedSymptoms[callPath.Symptom.Service] != nil
+	}), removed
 }
 
 // isNamespaceCalled reports whether a sampled service calls the namespace of request, or none calls its service.

@@ -7,7 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 )
 
-// Most services of a fleet have only record counts, rates, peers and detection limits. The others are notable: those
+// Most services of a fleet have only record counts, rates and peers. The others are notable: those
 // with detect.Findings.HasScreeningSigns in SetFleet, and the results of EditFindings.
 
 // EditFindings returns the findings of service, which must be in s. Symptoms and details can be added only through it.

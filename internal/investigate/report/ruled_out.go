@@ -29,6 +29,9 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 	for _, symptom := range slices.Concat(a.Unexplained, a.Ended) {
 		hasOtherSymptom[symptom.Service] = true
 	}
+	for _, result := range a.Bounds {
+		hasOtherSymptom[result.Service] = hasOtherSymptom[result.Service] || len(result.Changes) > 0
+	}
 	ruledOut = []RuledOut{}
 	var inheritingServices []RuledOut
 	for _, name := range a.Scope.SelectServices(func(service *detect.Findings) bool {
@@ -49,6 +52,7 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 			switch {
 			case rollout.Times.End <= a.Baseline.Start || isBlamed(causes[name], rollout):
 			case causes[name] == nil && onsets[name] != 0 && !hasServedBefore(rollout, onsets[name]),
+				causes[name] == nil && a.isInBaseline(rollout),
 				isUndecided || !hasComparableWindows(service) || rollout.End <= a.Current.Start || !isCleared(diagnoses, name, rollout):
 				undecidedReleases = append(undecidedReleases, newRolloutEvent(name, rollout))
 			default:
@@ -63,6 +67,24 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 	}
 	ruledOut = append(ruledOut, inheritingServices...)
 	return ruledOut[:min(len(ruledOut), maxListLength)], undecidedReleases
+}
+
+// isInBaseline reports whether rollout has run for most of a given baseline, which then cannot show its effect.
+func (a *Analysis) isInBaseline(rollout detect.Rollout) bool {
+	return !a.Scope.Timeline.IsOpen && rollout.Times.End <= a.Baseline.Start/2+a.Baseline.End/2
+}
+
+// describeBaselineReleases returns a gap if the baseline has a release that can have degraded both windows alike.
+func (a *Analysis) describeBaselineReleases() []string {
+	for _, name := range a.Scope.ListExamined() {
+		for _, rollout := range a.Scope.Services[name].Rollouts {
+			if a.isInBaseline(rollout) && rollout.End > a.Current.Start {
+				return []string{fmt.Sprintf("Version %s of %s has run for most of the baseline, "+
+					"so only an earlier baseline would show its effect.", rollout.Version, name)}
+			}
+		}
+	}
+	return nil
 }
 
 // hasComparableWindows reports whether service has a signal in both windows, and a baseline for any spans or metrics.

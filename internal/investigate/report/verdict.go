@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/bounds"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
@@ -29,15 +31,22 @@ type Analysis struct {
 	Unexplained, Ended []*detect.Symptom
 	// Notes are gaps that permit the verdict no_anomaly, and Omissions are gaps that do not.
 	Notes, Omissions []string
+	// Bounds are the measurements of the services in scope, sorted by service. A result without a cause needs them.
+	Bounds []*bounds.Result
+	// NamedServices are those in which the symptom of the request was examined.
+	NamedServices []string
 	// Expiry, if not empty, is the omission that names the signals that have expired in a requested window.
 	Expiry string
 }
 
 // BuildResult returns the result of a, without an ID.
 func (a *Analysis) BuildResult() (*Result, error) {
+	a = new(*a) // The caller can build it again.
+	a.Unexplained, a.Omissions, a.Notes = slices.Clone(a.Unexplained), slices.Clone(a.Omissions), slices.Clone(a.Notes)
 	if a.Expiry != "" {
-		a.Omissions = slices.Insert(slices.Clone(a.Omissions), 0, a.Expiry)
+		a.Omissions = slices.Insert(a.Omissions, 0, a.Expiry)
 	}
+	a.addUntestedServices()
 	result := &Result{
 		Snapshot: a.SnapshotID, Service: a.Scope.Root, Current: NewWindow(a.Current), Baseline: NewWindow(a.Baseline),
 		Symptoms: []Symptom{}, Causes: []Cause{}, ScopeServiceCount: len(a.Scope.Services),
@@ -64,10 +73,13 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	ruledOut, undecidedReleases := a.listRuledOut(diagnoses)
 	result.RuledOut, result.Observations = ruledOut, a.listObservations(
 		append(undecidedReleases, a.listChangeEvents(diagnoses)...))
+	if len(result.Causes) == 0 {
+		a.Notes = append(a.Notes, a.describeBaselineReleases()...)
+	}
 	scope, reason := a.summarizeCoverage(), a.findInconclusiveReason()
 	result.Verdict, result.Summary = a.selectVerdict(result, scope, causeSentence, reason)
 	if result.Verdict == VerdictNoAnomaly {
-		result.Summary += describeDetectionLimits(a.Scope)
+		result.Summary += a.describeLimits()
 	}
 	result.Gaps = a.listGaps(a.addCoverage(result, scope, reason != "" || len(result.Causes) > 0))
 	if result.Verdict == VerdictInconclusive && len(result.Gaps) == 0 {
@@ -91,7 +103,7 @@ func (a *Analysis) describeCommonSlowdown(diagnoses []*attribution.Diagnosis) st
 
 // listGaps returns a sentence for each thing that the investigation could not see.
 func (a *Analysis) listGaps(coverageGaps []string) []string {
-	gaps := append([]string{}, slices.Concat(a.Omissions, a.Notes, coverageGaps)...)
+	gaps := append([]string{}, slices.Concat(a.Omissions, a.describeGrossChanges(), a.Notes, coverageGaps)...)
 	for _, name := range a.Scope.SelectServices((*detect.Findings).CanLackSignal) {
 		service := a.Scope.Services[name]
 		for _, signal := range model.Signals {
@@ -103,7 +115,7 @@ func (a *Analysis) listGaps(coverageGaps []string) []string {
 			}
 		}
 		if !service.MissingSpans.IsEmpty() && service.CurrentRecords[model.Traces] > 0 {
-			gaps = append(gaps, fmt.Sprintf("Most spans of %s are missing from %s, although its other signals go on.",
+			gaps = append(gaps, fmt.Sprintf("Many spans of %s are missing from %s, although its other signals go on.",
 				name, formatClock(service.MissingSpans.Start)))
 		}
 	}
@@ -191,11 +203,16 @@ func (a *Analysis) findInconclusiveReason() string {
 			isComparable = isComparable || hasBoth && (a.Scope.Root == "" || service.Service == a.Scope.Root)
 		}
 	}
-	switch {
+	switch changes := a.describeGrossChanges(); {
 	case !isComparable:
-		return "The windows cannot be compared, because no signal has data in both."
+		return strings.Join(append([]string{"The windows cannot be compared, because no signal has data in both."},
+			changes[:min(len(changes), 1)]...), " ")
 	case hasMissingSpans:
 		return "No degradation was found, but traces in scope are missing from part of the window."
+	case len(changes) > 0 && len(a.Omissions) > 0:
+		return changes[0] + " " + a.Omissions[0]
+	case len(changes) > 0:
+		return changes[0] + " No cause of that has enough evidence."
 	case len(a.Omissions) > 0:
 		return "No degradation was found, but not everything was examined. " + a.Omissions[0]
 	default:

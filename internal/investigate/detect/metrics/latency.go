@@ -39,18 +39,26 @@ func (d *detector) buildLogarithms(f *family) changepoint.Series {
 	})
 }
 
+// buildSuccessShares returns the share of the requests of the latency f that succeed, or nil if no label states that.
+func (d *detector) buildSuccessShares(f *family) changepoint.Series {
+	if len(f.outcomeKeys) == 0 && !f.IsClient && d.trafficFamily != nil {
+		f = d.trafficFamily
+	}
+	if len(f.outcomeKeys) == 0 {
+		return nil
+	}
+	return d.buildShares(f, semconv.OutcomeOK)
+}
+
 // scanLatency returns the rise of logarithms, which are those of f. See detect.HasFewerFastFailures.
 func (d *detector) scanLatency(f *family, logarithms changepoint.Series, test changepoint.Test) changepoint.Shift {
 	test.SlowDeviation = detect.LatencyDrift * min(1, test.MinDifference/portable.Log(detect.GroupLatencyRatio))
-	shift, outcomes := d.scan(f, logarithms, test), f
-	if len(f.outcomeKeys) == 0 && !f.IsClient && d.trafficFamily != nil {
-		outcomes = d.trafficFamily
-	}
-	if !shift.IsSignificant() || len(outcomes.outcomeKeys) == 0 {
+	shift := d.scan(f, logarithms, test)
+	if !shift.IsSignificant() {
 		return shift
 	}
-	successShares := d.buildShares(outcomes, semconv.OutcomeOK)
-	if !detect.HasFewerFastFailures(successShares, &shift) {
+	successShares := d.buildSuccessShares(f)
+	if successShares == nil || !detect.HasFewerFastFailures(successShares, &shift) {
 		return shift
 	}
 	return d.scan(f, d.buildSeries(func(cell int) (sum, weight float64) {

@@ -52,16 +52,15 @@ func (d *detector) release() {
 
 // FindSymptoms returns the degradation that series show, most severe first.
 func FindSymptoms(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
-	return findSymptoms(timeline, service, series, false)
+	return FindSymptomsBesideSpans(timeline, service, series, SpanExtent{})
 }
 
-// FindSymptomsBesideSpans is FindSymptoms for a service with detect.HasRequests. It can omit latency and throughput.
-func FindSymptomsBesideSpans(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
-	return findSymptoms(timeline, service, series, true)
-}
+// SpanExtent has the results of detect.HasRequests and detect.HasAllRequests for a service.
+type SpanExtent struct{ HasRequests, HasAllRequests bool }
 
-func findSymptoms(
-	timeline *changepoint.Timeline, service string, series []summary.Metric, hasRequests bool,
+// FindSymptomsBesideSpans is FindSymptoms, but omits the latency and the throughput that the spans measure better.
+func FindSymptomsBesideSpans(
+	timeline *changepoint.Timeline, service string, series []summary.Metric, spans SpanExtent,
 ) []detect.Symptom {
 	d := acquireDetector(timeline, service, series)
 	defer d.release()
@@ -83,15 +82,21 @@ func findSymptoms(
 			d.detectSaturation(f)
 		}
 	}
-	if !hasRequests || len(d.symptoms) > 0 {
+	if !spans.HasAllRequests || len(d.symptoms) > 0 {
 		d.detectLatency()
 		d.discountTimeouts()
 		d.detectLostThroughput()
 	}
-	if !hasRequests {
+	if !spans.HasRequests {
 		d.detectSurge()
 	}
 	d.removeRedundantSymptoms()
+	d.symptoms = slices.DeleteFunc(d.symptoms, func(symptom detect.Symptom) bool {
+		// Even a sample of spans has the calls, the hosts and the tail of the requests.
+		isPart := symptom.IsOutbound || symptom.IsOfBusiestInstance || symptom.SlowedRate > 0
+		return (symptom.Kind == detect.Latency || symptom.Kind == detect.Throughput) &&
+			(spans.HasAllRequests || spans.HasRequests && isPart)
+	})
 	d.payForSearch()
 	return d.sortSymptoms()
 }

@@ -89,7 +89,7 @@ func rateFailures(symptom *detect.Symptom, shift *changepoint.Shift, shares chan
 // detectOutcomes tests the shares of the events of f whose labels state a failure or a rejection.
 func (d *detector) detectOutcomes(f *family) {
 	for _, outcome := range [...]semconv.Outcome{semconv.OutcomeFailed, semconv.OutcomeRejected} {
-		if !slices.ContainsFunc(f.members, func(m member) bool { return m.outcome == outcome }) {
+		if !f.hasOutcome(outcome) {
 			continue
 		}
 		kind, test := detect.Failures, detect.FailureTest
@@ -114,6 +114,10 @@ func (d *detector) detectOutcomes(f *family) {
 			d.detectDilutedOutcome(f, kind, shares)
 		}
 	}
+}
+
+func (f *family) hasOutcome(outcome semconv.Outcome) bool {
+	return slices.ContainsFunc(f.members, func(m member) bool { return m.outcome == outcome })
 }
 
 // hasInvalidRequests reports whether the labels of most rejections in cells state an invalid request.
@@ -156,7 +160,17 @@ func (d *detector) detectFailures(f *family) {
 
 // detectFailureGauge tests a gauge with the share of requests that succeed, or that fail.
 func (d *detector) detectFailureGauge(f *family) {
-	values, measure := d.buildMeans(f)
+	shares, test := d.buildGaugeShares(f), detect.FailureTest
+	test.IsFailureShare = false // The request counts of a gauge are estimates, too rough to select a healthy time.
+	if shift := d.scan(f, shares, test); shift.IsSignificant() {
+		values, measure := d.buildMeans(f)
+		rateFailures(d.addSymptom(f, detect.Failures, shift, measure, values), &shift, shares)
+	}
+}
+
+// buildGaugeShares returns the failed share of the requests that each cell of the gauge f summarizes.
+func (d *detector) buildGaugeShares(f *family) changepoint.Series {
+	values, _ := d.buildMeans(f)
 	scale := f.Scale
 	if scale == 0 {
 		scale = guessShareScale(findMaxLevel(values), 1.5)
@@ -182,11 +196,7 @@ func (d *detector) detectFailureGauge(f *family) {
 		}
 		shares[cell] = changepoint.Sample{Sum: sample.GetLevel() * weight, Weight: weight}
 	}
-	test := detect.FailureTest
-	test.IsFailureShare = false // The request counts of a gauge are estimates, too rough to select a healthy time.
-	if shift := d.scan(f, shares, test); shift.IsSignificant() {
-		rateFailures(d.addSymptom(f, detect.Failures, shift, measure, values), &shift, shares)
-	}
+	return shares
 }
 
 // guessShareScale returns the Scale of a share without a unit, which is a percentage if it exceeds maxFraction.
@@ -227,12 +237,18 @@ func (d *detector) detectLostThroughput() {
 	symptom.NeedsOnset = !shift.HasOnset && shift.Current > 0 && (symptom.IsPartialLoss() || !d.timeline.IsSameTimeOfDay())
 }
 
-func (d *detector) detectLag(f *family) {
+// getMinLagRise returns the least rise of the backlog f that matters, in its unit.
+func getMinLagRise(f *family) float64 {
 	const minAddedMessages, minAddedSeconds = 50, 5
-	test := changepoint.Test{MinRatio: detect.RateRatio, MinDifference: minAddedMessages, BurstFactor: detect.LongBurstFactor}
 	if f.IsTime {
-		test.MinDifference = minAddedSeconds / f.Scale
+		return minAddedSeconds / f.Scale
 	}
+	return minAddedMessages
+}
+
+func (d *detector) detectLag(f *family) {
+	test := changepoint.Test{MinRatio: detect.RateRatio, MinDifference: getMinLagRise(f),
+		BurstFactor: detect.LongBurstFactor}
 	means, measure := d.buildMeans(f)
 	// A fault can have lasted for all of a short history, so only a longer one shows that large stalls are usual.
 	const minScheduleAge = 2 * time.Hour

@@ -13,20 +13,25 @@ import (
 // allows a quarter by default.
 const maxRolloutShare = 0.3
 
+// buildAvailability returns the share of the targets of f that are available or, with isCount, their number.
+func (d *detector) buildAvailability(f *family) (_ changepoint.Series, isCount bool) {
+	values, _ := d.buildMeans(f)
+	index := slices.IndexFunc(d.families, func(f *family) bool { return f.Class == semconv.ClassDesired })
+	if index < 0 {
+		return values, findMaxLevel(values) > 1
+	}
+	desiredSeries, _ := d.buildMeans(d.families[index])
+	return d.buildSeries(func(cell int) (sum, weight float64) {
+		return min(values[cell].GetLevel()/desiredSeries[cell].GetLevel(), 1),
+			min(values[cell].Weight, desiredSeries[cell].Sum, 1)
+	}), false
+}
+
 // detectUnavailableTargets tests the share of targets that are up, or the number of ready replicas.
 func (d *detector) detectUnavailableTargets(f *family) {
 	const minOutage, minPartialOutage, minSingleOutage = 20 * time.Second, time.Minute, 5 * time.Minute
 	values, measure := d.buildMeans(f)
-	shares, isCount := values, findMaxLevel(values) > 1
-	if index := slices.IndexFunc(d.families, func(f *family) bool {
-		return f.Class == semconv.ClassDesired
-	}); index >= 0 {
-		desiredSeries, _ := d.buildMeans(d.families[index])
-		shares, isCount = d.buildSeries(func(cell int) (sum, weight float64) {
-			return min(values[cell].GetLevel()/desiredSeries[cell].GetLevel(), 1),
-				min(values[cell].Weight, desiredSeries[cell].Sum, 1)
-		}), false
-	}
+	shares, isCount := d.buildAvailability(f)
 	shift := d.scan(f, shares, changepoint.Test{
 		IsDecrease: true, MinRatio: 1.01, RecurrenceEvidence: detect.FailureTest.RecurrenceEvidence,
 	})

@@ -1,0 +1,243 @@
+package bounds
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
+)
+
+// comparison is the state of Measure for one series.
+type comparison struct {
+	Options
+	*Series
+	sums changepoint.Series // sums[cell] adds the samples before cell.
+}
+
+// reference is what a baseline shows.
+type reference struct {
+	usual       float64
+	gross       float64
+	hasBaseline bool
+}
+
+// compareWindows returns the limit of all samples, and the clearest change of those or else of one host. Its Z is zero
+// if there is none.
+func (c *comparison) compareWindows() (limit Limit, change Change) {
+	current := c.Timeline.GetCurrent()
+	if c.Kind == detect.Throughput {
+		clear(c.Samples[c.Timeline.FindCell(current, c.DeliveredThrough[c.Signal]):])
+	}
+	c.setSamples(c.Samples)
+	baseline := changepoint.Interval{End: current.First}
+	total := c.measureReference(c.Samples, baseline)
+	for starts, usual := current, total; !starts.IsEmpty(); starts.First, starts.End = starts.End, current.End {
+		if c.Kind == detect.Throughput { // Demand follows the time of day, so each hour is the baseline of the next.
+			starts.End = max(c.Timeline.FindCell(starts, c.Timeline.Cells[starts.First].Start+int64(time.Hour)),
+				starts.First+1)
+			if starts.First > current.First {
+				usual = c.measureReference(c.Samples, baseline)
+			}
+			baseline = starts
+		}
+		c.widenLimit(&limit, usual, starts)
+		c.findChange(&change, usual, starts)
+	}
+	if change.Z > 0 || len(c.Hosts) == 0 {
+		return limit, change
+	}
+	samples := make(changepoint.Series, len(c.Samples))
+	for _, host := range c.Hosts {
+		host.FillSamples(samples)
+		c.setSamples(samples)
+		var own Change
+		if c.findChange(&own, total, current); own.Z <= change.Z {
+			continue
+		}
+		if usual := c.measureReference(samples, baseline); usual.hasBaseline && usual.gross > total.gross {
+			own = Change{}
+			c.findChange(&own, usual, current)
+		}
+		if own.Host = host.Host; own.Z > change.Z {
+			change = own
+		}
+	}
+	return limit, change
+}
+
+func (c *comparison) setSamples(samples changepoint.Series) {
+	c.sums = append(c.sums[:0], changepoint.Sample{})
+	for cell, sample := range samples {
+		c.sums = append(c.sums, changepoint.Sample{Sum: c.sums[cell].Sum + sample.Sum, Weight: c.sums[cell].Weight +
+			sample.Weight})
+	}
+}
+
+func (c *comparison) sumCells(cells changepoint.Interval) changepoint.Sample {
+	end, first := c.sums[cells.End], c.sums[cells.First]
+	return changepoint.Sample{Sum: end.Sum - first.Sum, Weight: end.Weight - first.Weight}
+}
+
+// block is adjacent cells of a baseline that have enough data for a level.
+type block struct {
+	changepoint.Sample
+	seconds float64
+}
+
+// listBlocks divides the cells of baseline that have data, and sorts the result from the best level to the worst. It
+// omits the cells with few successShares, unless there are no others.
+func (c *comparison) listBlocks(samples, successShares changepoint.Series, baseline changepoint.Interval) []block {
+	var blocks []block
+	const minRequestCount = 40
+	minWeight := 0.0
+	if c.Kind == detect.Failures || c.Kind == detect.Latency {
+		minWeight = minRequestCount
+	}
+	var open block
+	for cell := baseline.End - 1; cell >= baseline.First; cell-- {
+		isOutage := successShares != nil && successShares[cell].Sum < (1-grossFailureRise)*successShares[cell].Weight
+		if sample := samples[cell]; sample.Weight > 0 && !isOutage {
+			open.Sum, open.Weight = open.Sum+sample.Sum, open.Weight+sample.Weight
+			open.seconds += c.Timeline.GetSeconds(cell)
+		}
+		if open.Weight >= minWeight && open.seconds >= time.Minute.Seconds() {
+			blocks, open = append(blocks, open), block{}
+		}
+	}
+	if len(blocks) == 0 && open.Weight > 0 {
+		blocks = append(blocks, open)
+	} else if len(blocks) == 0 && successShares != nil {
+		return c.listBlocks(samples, nil, baseline)
+	}
+	slices.SortStableFunc(blocks, func(left, right block) int {
+		return cmp.Compare(c.getSign()*left.GetLevel(), c.getSign()*right.GetLevel())
+	})
+	return blocks
+}
+
+// measureReference takes quantiles over time, so that earlier incidents do not become the usual level. Without a
+// baseline, failures are compared with none.
+func (c *comparison) measureReference(samples changepoint.Series, baseline changepoint.Interval) reference {
+	blocks := c.listBlocks(samples, c.SuccessShares, baseline)
+	if len(blocks) == 0 {
+		return reference{gross: c.getGrossLevel(0)}
+	}
+	var total block
+	for _, b := range blocks {
+		total.Weight, total.seconds = total.Weight+b.Weight, total.seconds+b.seconds
+	}
+	findQuantile := func(quantile float64) float64 {
+		index := 0
+		for seconds := blocks[0].seconds; seconds < quantile*total.seconds; seconds += blocks[index].seconds {
+			index++
+		}
+		return blocks[index].GetLevel()
+	}
+	usual := findQuantile(healthyQuantile)
+	level := usual
+	if c.Kind == detect.Throughput || c.Kind == detect.Lag {
+		usual, level = findQuantile(0.5), findQuantile(worstQuantile)
+	}
+	level = c.getWorstLevel(changepoint.Sample{Sum: level * total.Weight, Weight: total.Weight})
+	return reference{usual: usual, gross: c.getGrossLevel(level), hasBaseline: true}
+}
+
+// iterateParts yields the parts of the current window that start in starts, and whether each is one that limits hold
+// for.
+// The others give a sparse series, or a change that has just begun, enough weight.
+func (c *comparison) iterateParts(starts changepoint.Interval) iter.Seq2[changepoint.Interval, bool] {
+	current := c.Timeline.GetCurrent()
+	minDuration := min(partDuration, c.Timeline.GetDuration(current))
+	return func(yield func(changepoint.Interval, bool) bool) {
+		for first := starts.First; first < starts.End; first++ {
+			rest := changepoint.Interval{First: first, End: current.End}
+			if c.IsOngoing {
+				isLasting := c.Kind != detect.Throughput &&
+					c.Timeline.GetDuration(rest) >= max(time.Minute, 2*c.Interval)
+				if (first == current.First || isLasting) && !yield(rest, first == current.First) {
+					return
+				}
+				continue
+			}
+			for duration := minDuration; duration <= c.Timeline.GetDuration(rest); duration *= 2 {
+				part := changepoint.Interval{First: first, End: c.Timeline.FindCell(rest,
+					c.Timeline.Cells[first].Start+int64(duration)-1) + 1}
+				if !yield(part, duration == minDuration) {
+					return
+				} else if c.Kind == detect.Throughput && duration >= time.Hour {
+					break
+				}
+			}
+		}
+	}
+}
+
+// widenLimit extends limit by the parts that start in starts.
+func (c *comparison) widenLimit(limit *Limit, r reference, starts changepoint.Interval) {
+	if !c.IsOfRequests || !r.hasBaseline {
+		return
+	}
+	for part, isBounded := range c.iterateParts(starts) {
+		sample := c.sumCells(part)
+		if !isBounded || sample.Weight <= 0 {
+			continue
+		} else if c.Kind == detect.Throughput && r.usual <= 0 {
+			*limit = Limit{Measured: 1, Detectable: math.Inf(1)}
+			return
+		}
+		needed := r.gross + float64(c.getSign()*changeZ*c.getStandardError(r.gross, sample.Weight))
+		detectable := math.Inf(1)
+		if c.Kind == detect.Latency || 0 < needed && (needed < 1 || c.Kind == detect.Throughput) {
+			level := c.getWorstLevel(changepoint.Sample{Sum: needed * sample.Weight, Weight: sample.Weight})
+			detectable = c.getChangeSize(r.usual, level)
+		}
+		limit.Measured = max(limit.Measured, c.getChangeSize(r.usual, c.getWorstLevel(sample)))
+		limit.Detectable = max(limit.Detectable, detectable)
+	}
+}
+
+// findChange replaces change by a clearer one among the parts that start in starts.
+func (c *comparison) findChange(change *Change, r reference, starts changepoint.Interval) {
+	if !r.hasBaseline && c.Kind != detect.Failures {
+		return
+	}
+	for part := range c.iterateParts(starts) {
+		sample := c.sumCells(part)
+		if sample.Weight <= 0 || c.getSign()*(sample.GetLevel()-r.gross) <= 0 {
+			continue
+		}
+		z := c.getSign() * (sample.GetLevel() - r.gross) / c.getStandardError(r.gross, sample.Weight)
+		if z < max(changeZ, change.Z) || c.IsOngoing && c.hasEnded(part, r) {
+			continue
+		}
+		*change = Change{
+			Kind: c.Kind, Signal: c.Signal, Name: c.Name, Times: c.Timeline.GetTimes(part), Unit: c.Unit,
+			Usual: r.usual, Current: sample.GetLevel(), HasBaseline: r.hasBaseline, Z: z,
+		}
+		if c.Kind == detect.Latency {
+			change.Usual, change.Current = portable.Exp(change.Usual), portable.Exp(change.Current)
+		}
+	}
+}
+
+// hasEnded reports whether the end of part, for at least 30 s, is clearly better than the whole and not grossly
+// changed.
+func (c *comparison) hasEnded(part changepoint.Interval, r reference) bool {
+	level := c.sumCells(part).GetLevel()
+	for rest := (changepoint.Interval{First: part.First + 1, End: part.End}); !rest.IsEmpty(); rest.First++ {
+		if c.Timeline.GetDuration(rest) < max(30*time.Second, c.Interval) {
+			break
+		}
+		sample := c.sumCells(rest)
+		if sample.Weight > 0 && c.getSign()*(sample.GetLevel()-r.gross) < 0 &&
+			c.getSign()*(level-sample.GetLevel()) > boundZ*c.getStandardError(level, sample.Weight) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,151 @@
+package investigate
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/bounds"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+var boundsStep = remoteStep[[]byte]{"investigate.bounds.1", examination{"bounds", reader.examineBounds}.loadFindings}
+
+// boundsPrecision has cells of 10 s in a default window, which show whether a change has ended.
+var boundsPrecision = precision{36, []resolution{
+	{10 * second, 0}, {minute, 25 * minute}, {5 * minute, recurrenceLookbackNanos},
+}, false}
+
+// examineBounds returns entries whose findings are an encoded bounds.Result.
+func (r reader) examineBounds(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
+	timeline := task.Layout.buildTimeline()
+	return mapRollups(ctx, r, task, bounds.Tables, func(rollups *summary.Summary) findingsEntry {
+		options, progress := bounds.Options{Timeline: timeline, IsOngoing: task.IsOngoing},
+			task.Progress[rollups.Service]
+		for signal, isIncomplete := range progress.IsIncomplete {
+			if options.DeliveredThrough[signal] = r.snapshot.Epoch.SealedAt; isIncomplete {
+				options.DeliveredThrough[signal] = min(progress.DeliveredThrough[signal], r.snapshot.Epoch.SealedAt)
+			}
+		}
+		result := bounds.Measure(options,
+			append(bounds.ListSpanSeries(options, rollups), metrics.ListBoundedSeries(timeline,
+				rollups.HealthMetrics)...))
+		var current summary.ActivityCell
+		for cell := timeline.CurrentStart; cell < len(timeline.Cells); cell++ {
+			current.Add(&rollups.Activity[cell])
+		}
+		result.Service = rollups.Service
+		result.IsUntested = current.PointCount > 0 && current.SpanCount+current.LogCount == 0 &&
+			len(rollups.HealthMetrics) == 0
+		return findingsEntry{service: rollups.Service, findings: wire.Marshal(&result)}
+	})
+}
+
+// measureBounds returns the bounds.Result of each service in scope that has records, sorted by service. It reads the
+// request's own windows, whatever the screen and the index have decided.
+func (a *coverageStage) measureBounds(ctx context.Context) ([]*bounds.Result, error) {
+	if len(a.scope.Services) == 0 {
+		return nil, nil
+	}
+	task := servicesTask{Layout: boundsPrecision.layOutCells(a.windows), IsOngoing: a.request.Current.IsZero()}
+	if a.scope.Root != "" {
+		task.Services = a.scope.ListServices()
+	}
+	results := map[string]*bounds.Result{}
+	if err := a.readBounds(ctx, task, results); err != nil {
+		return nil, err
+	}
+	// Few services have a change, and only those need their coverage: late records look like lost ones.
+	var changed []string
+	for _, name := range slices.Sorted(maps.Keys(results)) {
+		if len(results[name].Changes) > 0 {
+			changed = append(changed, name)
+		}
+	}
+	progress, err := a.loadProgress(ctx, changed)
+	if err == nil && len(progress) > 0 {
+		task.Services, task.Progress = slices.Sorted(maps.Keys(progress)), progress
+		err = a.readBounds(ctx, task, results)
+	}
+	return slices.SortedFunc(maps.Values(results), func(left, right *bounds.Result) int {
+		return cmp.Compare(left.Service, right.Service)
+	}), err
+}
+
+func (a *coverageStage) readBounds(ctx context.Context, task servicesTask, results map[string]*bounds.Result) error {
+	encodedResults, err := boundsStep.runOnOwners(ctx, a.reader, task)
+	for index := 0; index < len(encodedResults) && err == nil; index++ {
+		result := &bounds.Result{}
+		if err = wire.Unmarshal(encodedResults[index], result); a.scope.Services[result.Service] != nil {
+			results[result.Service] = result
+		}
+	}
+	return err
+}
+
+// followUp is what a second detection does differently, after the first has found no cause.
+type followUp struct {
+	// changes has the gross changes of each service. Its details are read, whatever its screen shows.
+	changes map[string][]bounds.Change
+	// readsHistory extends the reads of raw records to older times.
+	readsHistory bool
+}
+
+// planFollowUp returns a followUp, and whether it can find a cause that the detection of a has not.
+func (a *coverageStage) planFollowUp(results []*bounds.Result) (_ followUp, isUseful bool) {
+	next := followUp{changes: map[string][]bounds.Change{}, readsHistory: a.hasUnreadHistory}
+	for _, result := range results {
+		for _, change := range result.Changes {
+			next.changes[result.Service] = result.Changes
+			service := a.scope.Services[result.Service]
+			isUseful = isUseful || change.Kind == detect.Failures || !service.HasDetails || service.IsUneventful
+		}
+	}
+	return next, isUseful || next.readsHistory
+}
+
+// confirmGrossFailures restores the evidence of the failures that are a gross change, which the scan can have taken for
+// a recurrence or for noise. No harmless hypothesis explains those.
+func (a *detectionStage) confirmGrossFailures() {
+	for _, symptom := range a.scope.ListSymptoms() {
+		if symptom.Kind != detect.Failures || symptom.Effect < 1 || symptom.HasSamplingChange ||
+			a.scope.IsClear(symptom) ||
+			a.scope.Timeline.GetDuration(symptom.Cells) < time.Minute {
+			continue
+		}
+		if slices.ContainsFunc(a.followUp.changes[symptom.Service], func(change bounds.Change) bool {
+			return symptom.Host == change.Host && a.isSameChange(symptom, &change)
+		}) {
+			symptom.SetEvidence(max(detect.ClearEvidence, detect.ComputeMinEvidence(len(a.scope.Services))))
+			symptom.IsProvisional = false
+		}
+	}
+}
+
+// removeRefutedChanges removes the changes that the sums of rollups show, but finer or further records do not: the
+// routes of a metric, the sampling weights of spans, the namespace that the root calls, or the same time of earlier
+// days. Their limits remain.
+func (a *coverageStage) removeRefutedChanges(results []*bounds.Result) {
+	for _, result := range results {
+		result.Changes = slices.DeleteFunc(result.Changes, func(change bounds.Change) bool {
+			return slices.ContainsFunc(a.refuted, func(symptom detect.Symptom) bool {
+				return symptom.Service == result.Service && a.isSameChange(&symptom, &change)
+			})
+		})
+	}
+}
+
+// isSameChange reports whether symptom, which is of the service of change, has its records or a part of them at that
+// time.
+func (a *coverageStage) isSameChange(symptom *detect.Symptom, change *bounds.Change) bool {
+	return symptom.Kind == change.Kind && symptom.Signal == change.Signal && !symptom.IsOutbound &&
+		(symptom.Name == change.Name || change.Signal == model.Traces) &&
+		(symptom.Host == "" || symptom.Host == change.Host) &&
+		a.scope.Timeline.GetTimes(symptom.Cells).Overlaps(change.Times)
+}
