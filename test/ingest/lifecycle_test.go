@@ -31,7 +31,7 @@ func TestLifecycleFactsSurviveARestartAndReachQueries(t *testing.T) {
 	waitForOrigins(t, connection, "", 3)
 	waitForCoverage("lagging")
 
-	facts := []client.LifecycleFact{{Instance: "agent", State: client.StateEnded}}
+	facts := []client.LifecycleFact{{Instance: "agent", State: client.StateEnded, Time: stopTime}}
 	for len(facts) < 10_000 {
 		facts = append(facts, client.LifecycleFact{Instance: fmt.Sprint("pod-", len(facts)), State: client.StateEnded})
 	}
