@@ -174,6 +174,27 @@ func Reserve(ctx context.Context, sizeBytes int64) error {
 	return getScope(ctx).request.Reserve(sizeBytes)
 }
 
+// ReserveResponse is Reserve for a response that its client cannot narrow. Only up to three quarters of GetRequestLimit
+// count, so a response of any size can succeed, but a large one beside few others.
+func ReserveResponse(ctx context.Context, sizeBytes int64) error {
+	request := getScope(ctx).request
+	if request.controller == nil {
+		return nil
+	}
+	pool := request.controller.memory
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	sizeBytes = min(sizeBytes, pool.getRequestLimit(request.class)*3/4-request.heldBytes)
+	if sizeBytes <= 0 || request.account.isClosed {
+		return nil
+	}
+	err := pool.checkLocked(&request.account, sizeBytes)
+	if err == nil {
+		pool.addLocked(&request.account, sizeBytes)
+	}
+	return err
+}
+
 // Reserve reserves sizeBytes until Finish. See Account.Reserve.
 func (r *Request) Reserve(sizeBytes int64) error { return r.account.Reserve(sizeBytes) }
 

@@ -15,6 +15,7 @@ var (
 	reservedBytesMetric  = newDescription("reserved_bytes", "Memory reserved from the pool.", "class")
 	memoryRefusalsMetric = newDescription("memory_refusals_total", "Reservations refused for lack of memory.", "class")
 	budgetRefusalsMetric = newDescription("budget_refusals_total", "Tasks of investigations refused for a limit.", "limit")
+	panicsMetric         = newDescription("panics_total", "Panics that ended a request or a step instead of the node.")
 	extraAttemptsMetric  = newDescription("extra_attempts_total", "Requests to the retry budget.", "kind", "status")
 )
 
@@ -46,6 +47,7 @@ func (c *Controller) collectMetrics(output chan<- prometheus.Metric) {
 		addGauge(reservedBytesMetric, memory[class].usedBytes, policy.name)
 		addCounter(memoryRefusalsMetric, float64(memory[class].refusalCount), policy.name)
 	}
+	addCounter(panicsMetric, float64(GetPanicCount()))
 	addCounter(budgetRefusalsMetric, float64(c.origins.taskRefusalCount.Load()), "tasks")
 	addCounter(budgetRefusalsMetric, float64(c.origins.rowRefusalCount.Load()), "rows")
 	for kind, budget := range map[string]*tokenBucket{"retry": &c.retries, "hedge": &c.hedges} {

@@ -2,14 +2,10 @@ package admission
 
 import (
 	"context"
-	"log/slog"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/epochstore/epochstore/internal/model"
 )
 
 // ForEach calls work with each index in [0, count), in ascending order from up to concurrency goroutines, which hold no
@@ -93,24 +89,4 @@ func visitIndexes(
 		}
 	}
 	return nil
-}
-
-// abortion is the panic value of Abort.
-type abortion struct{ error }
-
-// Abort unwinds the goroutine to the nearest RecoverPanic, which returns err. It is for an error of Yield or Reserve in
-// a callback that cannot return one.
-func Abort(err error) { panic(abortion{err}) }
-
-// RecoverPanic, when deferred, turns a panic into an error. Without it, a request that triggers a bug would stop each
-// node that it fails over to.
-func RecoverPanic(err *error) {
-	switch cause := recover().(type) {
-	case nil:
-	case abortion:
-		*err = cause.error
-	default:
-		slog.Error("a request panicked", "cause", cause, "stack", string(debug.Stack()))
-		*err = model.Errorf(model.CodeUnavailable, "internal error, whose stack is in the node's log: %v", cause)
-	}
 }

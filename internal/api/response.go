@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -73,6 +74,18 @@ func WriteJSON(writer http.ResponseWriter, status int, body any) error {
 		return err
 	}
 	WriteEncodedJSON(writer, status, append(data, '\n'))
+	return nil
+}
+
+// WriteReservedJSON is WriteJSON for a large body that has no reservation. It reserves the memory of body and of its
+// encoding, which a slow client holds for long.
+func WriteReservedJSON(writer http.ResponseWriter, request *http.Request, body any) error {
+	const copyCount = 3
+	data, err := json.Marshal(body)
+	if err := cmp.Or(err, admission.ReserveResponse(request.Context(), copyCount*int64(len(data)))); err != nil {
+		return err
+	}
+	WriteEncodedJSON(writer, http.StatusOK, append(data, '\n'))
 	return nil
 }
 

@@ -72,6 +72,7 @@ func (s *step) publishWait(ctx context.Context, cause error) {
 
 // advance does some work, or returns what the erasure waits for.
 func (s *step) advance(ctx context.Context) (err error) {
+	defer admission.RecoverPanic(&err)
 	switch phase := s.erasure.Phase; {
 	case phase == catalog.AwaitingSnapshots:
 		err = s.checkSnapshots()

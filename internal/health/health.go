@@ -56,7 +56,9 @@ type NodeFailures struct {
 	// ObjectStoreAge is the time since the start of the failure in ObjectStore, or else since the last successful
 	// probe.
 	ObjectStoreAge time.Duration `cbor:"31,keyasint,omitempty"`
-	Unreachable    string        `cbor:"-"` // Of the call for this value.
+	// PanicCount is admission.GetPanicCount if the last panic is recent, and otherwise zero.
+	PanicCount  int64  `cbor:"51,keyasint,omitempty"`
+	Unreachable string `cbor:"-"` // Of the call for this value.
 }
 
 type assessment struct {
@@ -85,6 +87,7 @@ func Assess(inputs Inputs) client.Health {
 	a.assessStorage(inputs)
 	a.assessObjectStore(inputs)
 	a.assessKeys(inputs)
+	a.assessPanics(inputs)
 	a.Safe = a.isSafe(inputs)
 	slices.SortStableFunc(a.Problems, func(left, right client.Problem) int {
 		return strings.Compare(left.Severity, right.Severity)

@@ -72,8 +72,7 @@ var (
 )
 
 func (s remoteStep[Element]) register(e *Engine) {
-	rpc.Register(e.Transport, s.method, func(ctx context.Context, task servicesTask) (_ []Element, err error) {
-		defer admission.RecoverPanic(&err)
+	rpc.Register(e.Transport, s.method, func(ctx context.Context, task servicesTask) ([]Element, error) {
 		snapshot, err := e.ResolveSnapshot(ctx, task.Tenant, task.Snapshot)
 		if err := cmp.Or(err, snapshot.CheckRules(catalog.ReadInvestigation)); err != nil {
 			return nil, err

@@ -41,6 +41,9 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	if err := n.auditLog.GetFailure(); err != nil {
 		failures.Audit = err.Error()
 	}
+	if admission.HasPanickedWithin(time.Hour) {
+		failures.PanicCount = admission.GetPanicCount()
+	}
 	return failures, nil
 }
 

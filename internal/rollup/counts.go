@@ -228,7 +228,6 @@ func (s *Store) findStoredTimes(
 }
 
 func (s *Store) handleStoredTimes(ctx context.Context, request piecesRequest) (timesResponse storedTimes, err error) {
-	defer admission.RecoverPanic(&err)
 	read, err := s.newRemoteRead(ctx, &request)
 	if err == nil {
 		err = s.waitForEpoch(ctx, request.Scopes, request.Epoch, maxEpochWait)

@@ -17,7 +17,6 @@ import (
 
 // handleExtents returns the tenants, signals and times of the rows of ranges.
 func (s *summarizer) handleExtents(ctx context.Context, ranges []model.LogRange) (extents []model.Segment, err error) {
-	defer admission.RecoverPanic(&err)
 	addExtent := (*extentList)(&extents).addRows
 	readMemtable := func(entries model.LogRange) error { return s.visitMemtableRows(ctx, entries, addExtent) }
 	readFlush := func(flush *catalog.Part, entries model.LogRange) error {

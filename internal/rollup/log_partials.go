@@ -70,7 +70,6 @@ type partialsKey struct {
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *summarizer) handlePartials(ctx context.Context, _ model.Peer, encodedRequest []byte) (_ []byte, err error) {
-	defer admission.RecoverPanic(&err)
 	var request partialsRequest
 	if err := wire.Unmarshal(encodedRequest, &request); err != nil {
 		return nil, err

@@ -152,7 +152,6 @@ func (s *Store) newRemoteRead(ctx context.Context, request *piecesRequest) (*pie
 }
 
 func (s *Store) handlePieces(ctx context.Context, _ model.Peer, encodedRequest []byte) (response []byte, err error) {
-	defer admission.RecoverPanic(&err)
 	var request piecesRequest
 	if err := wire.Unmarshal(encodedRequest, &request); err != nil {
 		return nil, err

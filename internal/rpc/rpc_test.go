@@ -229,3 +229,19 @@ func TestBorrowedRequestStaysIntactUntilItsResponseIsQueued(t *testing.T) {
 	}
 	callers.Wait()
 }
+
+func TestPanicOfHandlerFailsOnlyItsCall(t *testing.T) {
+	client, server := startEchoNode(t, 1, Options{}), startEchoNode(t, 2, Options{})
+	Register(server, "divide", func(_ context.Context, divisor int) (int, error) { return 6 / divisor, nil })
+	for _, caller := range []*Transport{client, server} {
+		panicCount := admission.GetPanicCount()
+		_, err := Invoke[int, int](t.Context(), caller, server.Self(), Control, "divide", 0)
+		if !model.HasCode(err, model.CodeUnavailable) || !admission.HasPanickedWithin(time.Hour) {
+			t.Errorf("divisor=0: error=%v, expected a recorded internal error", err)
+		}
+		quotient, err := Invoke[int, int](t.Context(), caller, server.Self(), Control, "divide", 2)
+		if addedCount := admission.GetPanicCount() - panicCount; quotient != 3 || err != nil || addedCount != 1 {
+			t.Errorf("divisor=2: quotient=%d error=%v added_panic_count=%d", quotient, err, addedCount)
+		}
+	}
+}

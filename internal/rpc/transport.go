@@ -245,7 +245,10 @@ func (t *Transport) isSelf(peer model.Peer) bool {
 	return peer.ID == t.Self().ID || (peer.ID == 0 && peer.Address == t.Self().Address)
 }
 
-func (t *Transport) dispatchCall(ctx context.Context, from model.Peer, method string, request []byte) ([]byte, error) {
+func (t *Transport) dispatchCall(
+	ctx context.Context, from model.Peer, method string, request []byte,
+) (_ []byte, err error) {
+	defer admission.RecoverPanic(&err)
 	t.mutex.RLock()
 	handler := t.handlers[method]
 	t.mutex.RUnlock()

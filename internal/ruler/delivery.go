@@ -113,7 +113,8 @@ func (d *Delivery) annotateHistories(ctx context.Context, histories []alertHisto
 }
 
 // postNextTransitions posts one notification for each of histories, and reports whether any has a later one.
-func (d *Delivery) postNextTransitions(ctx context.Context, histories []alertHistory) (hasMore bool, _ error) {
+func (d *Delivery) postNextTransitions(ctx context.Context, histories []alertHistory) (hasMore bool, err error) {
+	defer admission.RecoverPanic(&err)
 	alerts, postedTimes := make([]Notification, len(histories)), make(map[string]int64, len(histories))
 	deliveredTime := d.getDelivered().Alertmanager
 	for index, history := range histories {
@@ -123,7 +124,7 @@ func (d *Delivery) postNextTransitions(ctx context.Context, histories []alertHis
 		maps.Copy(alerts[index].Annotations, d.annotations[history.key])
 		maps.Copy(alerts[index].Annotations, remaining[0].Annotations)
 	}
-	err := d.post(ctx, d.tenant, alerts)
+	err = d.post(ctx, d.tenant, alerts)
 	if err == nil {
 		d.postedTimes = postedTimes
 	}

@@ -63,7 +63,7 @@ func (s *Service) getRuleSets() map[string]*ruleSet {
 	}
 	for _, file := range files {
 		parsed := c.sets[file.Tenant].findFile(file.Name)
-		if parsed == nil || !isSameFile(parsed.RuleFile, file) {
+		if parsed == nil || parsed.err != nil || !isSameFile(parsed.RuleFile, file) {
 			if parsed = s.parseFile(file); parsed.err != nil {
 				s.options.Logger.Error("a stored rule file is invalid", "tenant", file.Tenant, "error", parsed.err)
 			}
@@ -73,7 +73,7 @@ func (s *Service) getRuleSets() map[string]*ruleSet {
 	sets := map[string]*ruleSet{}
 	for tenant, tenantFiles := range filesByTenant {
 		if sets[tenant] = c.sets[tenant]; sets[tenant] == nil || !slices.Equal(sets[tenant].files, tenantFiles) {
-			sets[tenant] = newRuleSet(tenantFiles, s.options.Config.EvaluationInterval)
+			sets[tenant] = s.buildStoredRuleSet(tenantFiles)
 		}
 	}
 	c.files, c.sets = files, sets
@@ -83,6 +83,22 @@ func (s *Service) getRuleSets() map[string]*ruleSet {
 // getRuleSet returns the same pointer until the rules of tenant change.
 func (s *Service) getRuleSet(tenant string) *ruleSet {
 	return cmp.Or(s.getRuleSets()[tenant], emptyRuleSet)
+}
+
+// buildStoredRuleSet is newRuleSet, but a panic, which would recur on every node and after every restart, makes all of
+// files invalid. Their groups then keep their alerts.
+func (s *Service) buildStoredRuleSet(files []*parsedFile) (set *ruleSet) {
+	var err error
+	defer func() {
+		if err != nil {
+			set = &ruleSet{}
+			for _, file := range files {
+				set.files = append(set.files, &parsedFile{RuleFile: file.RuleFile, err: err})
+			}
+		}
+	}()
+	defer admission.RecoverPanic(&err)
+	return newRuleSet(files, s.options.Config.EvaluationInterval)
 }
 
 func (s *Service) parseFile(file catalog.RuleFile) (parsed *parsedFile) {

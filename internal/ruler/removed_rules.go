@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
 
@@ -47,7 +48,11 @@ func (e *evaluation) endRule(ctx context.Context, state *groupState, removed rul
 	markers, err := listStaleMarkers(removed.Samples, e.series, e.getQueryTime().UnixMilli())
 	e.staleMarkers = append(e.staleMarkers, slices.DeleteFunc(markers, e.listMovedSeries(ctx, markers).contains)...)
 	removed.Samples, removed.Error = nil, ""
-	removed.Alerts = endAlerts(removed.Alerts, e.findMovedAlerts(ctx, removed.Alerts), state.Time)
+	moved, movedErr := e.findMovedAlerts(ctx, removed.Alerts)
+	if movedErr != nil {
+		return movedErr
+	}
+	removed.Alerts = endAlerts(removed.Alerts, moved, state.Time)
 	if removed.Alerts = e.pruneAlerts(removed.Alerts, false); len(removed.Alerts) > 0 {
 		state.Rules = append(state.Rules, removed)
 	}
@@ -70,7 +75,7 @@ func endAlerts(alerts []alert, moved map[string]rules.AlertState, timeMillis int
 
 // findMovedAlerts returns, by formatAlertKey, the state that other groups have for the firing ones of alerts. It is
 // pending for a group that can have the alert, and that has not answered, or not yet evaluated its last edit.
-func (e *evaluation) findMovedAlerts(ctx context.Context, alerts []alert) map[string]rules.AlertState {
+func (e *evaluation) findMovedAlerts(ctx context.Context, alerts []alert) (map[string]rules.AlertState, error) {
 	alerts = slices.DeleteFunc(slices.Clone(alerts), func(other alert) bool {
 		return other.getState() != rules.StateFiring
 	})
@@ -80,7 +85,13 @@ func (e *evaluation) findMovedAlerts(ctx context.Context, alerts []alert) map[st
 			candidates = append(candidates, other)
 		}
 	}
-	moved, statuses := map[string]rules.AlertState{}, e.fetchStatuses(ctx, e.group.tenant, candidates)
+	ctx, request := admission.StartChild(ctx)
+	defer request.Finish()
+	statuses, err := e.fetchStatuses(ctx, e.group.tenant, candidates)
+	if err != nil {
+		return nil, err
+	}
+	moved := map[string]rules.AlertState{}
 	for _, other := range candidates {
 		state, isAwaited := &groupState{}, true
 		if status := statuses[other.key]; status != nil {
@@ -102,7 +113,7 @@ func (e *evaluation) findMovedAlerts(ctx context.Context, alerts []alert) map[st
 			}
 		}
 	}
-	return moved
+	return moved, nil
 }
 
 // hasEvaluatedEdit reports whether state is a result of the current rules of g. Its owner learns of them with a delay.

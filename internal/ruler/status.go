@@ -16,11 +16,15 @@ import (
 	"github.com/epochstore/epochstore/internal/recordlog"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
 	statusMethod  = "ruler.status.1"
 	statusTimeout = 2 * time.Second
+	// listingSizeFactor is the memory of a listing for each byte of an encoded state: its decoded alerts, their
+	// description, and the growing buffer of their JSON.
+	listingSizeFactor = 10
 )
 
 type statusRequest struct {
@@ -44,11 +48,14 @@ func newGroupStatus(state *groupState, failure string) *groupStatus {
 }
 
 // handleStatus returns an element for each key, which is nil unless this node has loaded that group.
-func (s *Service) handleStatus(_ context.Context, request statusRequest) ([]*groupStatus, error) {
+func (s *Service) handleStatus(ctx context.Context, request statusRequest) ([]*groupStatus, error) {
 	statuses := make([]*groupStatus, len(request.Keys))
 	for index, key := range request.Keys {
 		if current := s.getProgress(request.Tenant, key); current != nil && current.state != nil {
 			statuses[index] = newGroupStatus(current.state, current.failure)
+			if err := admission.ReserveResponse(ctx, statuses[index].State.getSizeBytes()); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return statuses, nil
@@ -61,15 +68,24 @@ func (s *Service) ListGroups(ctx context.Context, tenant string) ([]client.RuleG
 	if err != nil {
 		return nil, err
 	}
-	statuses, result := s.fetchStatuses(ctx, tenant, set.groups), make([]client.RuleGroup, len(set.groups))
-	result = append(result, set.describeInvalidFiles()...)
+	if err := admission.ReserveResponse(ctx, set.estimateListingBytes()); err != nil {
+		return nil, err
+	}
+	statuses, err := s.fetchStatuses(ctx, tenant, set.groups)
+	if err != nil {
+		return nil, err
+	}
+	result := append(make([]client.RuleGroup, len(set.groups)), set.describeInvalidFiles()...)
 	return result, admission.ForEach(ctx, len(set.groups), readConcurrency, func(ctx context.Context, index int) error {
 		current := set.groups[index]
 		status := statuses[current.key]
 		if status == nil {
-			record, readErr := s.options.Log.ReadLast(ctx, current.getStream())
+			record, err := s.options.Log.ReadLast(ctx, current.getStream())
+			if err := cmp.Or(err, admission.ReserveResponse(ctx, listingSizeFactor*int64(len(record.Body)))); err != nil {
+				return err
+			}
 			state, err := decodeState(record)
-			if err := cmp.Or(readErr, err); err != nil {
+			if err != nil {
 				return err
 			}
 			status = newGroupStatus(state, "")
@@ -79,8 +95,24 @@ func (s *Service) ListGroups(ctx context.Context, tenant string) ([]client.RuleG
 	})
 }
 
-// fetchStatuses returns, by key, the statuses that the owners of the groups provide.
-func (s *Service) fetchStatuses(ctx context.Context, tenant string, groups []*group) map[string]*groupStatus {
+// estimateListingBytes returns the memory of a listing of s without alerts.
+func (s *ruleSet) estimateListingBytes() (sizeBytes int64) {
+	const ruleOverheadBytes, textCopyCount = 2 << 10, 3
+	for _, current := range s.groups {
+		for _, rule := range current.Rules {
+			textBytes := len(rule.Expr)
+			for _, text := range rule.Annotations {
+				textBytes += len(text)
+			}
+			sizeBytes += int64(ruleOverheadBytes + textCopyCount*textBytes)
+		}
+	}
+	return sizeBytes
+}
+
+// fetchStatuses returns, by key, the statuses that the owners of the groups provide. It fails only for lack of memory
+// on any node, because the record log would need more of it.
+func (s *Service) fetchStatuses(ctx context.Context, tenant string, groups []*group) (map[string]*groupStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	nodes, keysByOwner := s.options.Control.State().ListNodes(), map[model.Peer][]string{}
@@ -88,22 +120,38 @@ func (s *Service) fetchStatuses(ctx context.Context, tenant string, groups []*gr
 		owner := recordlog.ChooseOwner(nodes, current.placementKey)
 		keysByOwner[owner] = append(keysByOwner[owner], current.key)
 	}
-	var calls sync.WaitGroup
+	calls, ctx := admission.NewGroup(ctx)
 	var mutex sync.Mutex
 	byKey := map[string]*groupStatus{}
 	for owner, keys := range keysByOwner {
-		calls.Go(func() {
-			statuses, _ := rpc.Invoke[statusRequest, []*groupStatus]( // The caller reads the missing ones.
-				ctx, s.options.Transport, owner, rpc.Bulk, statusMethod, statusRequest{tenant, keys})
+		calls.Go(func() error {
+			statuses, err := s.fetchOwnerStatuses(ctx, owner, statusRequest{tenant, keys})
+			if model.HasCode(err, model.CodeRateLimited) {
+				return err
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			for index, status := range statuses {
 				byKey[keys[index]] = status
 			}
+			return nil // The caller reads the missing ones.
 		})
 	}
-	calls.Wait()
-	return byKey
+	return byKey, calls.Wait()
+}
+
+// fetchOwnerStatuses calls handleStatus on owner, and reserves the memory of a listing before it decodes the response.
+func (s *Service) fetchOwnerStatuses(
+	ctx context.Context, owner model.Peer, request statusRequest,
+) (statuses []*groupStatus, _ error) {
+	data, err := s.options.Transport.Call(ctx, owner, rpc.Bulk, statusMethod, wire.Marshal(request))
+	if err := cmp.Or(err, admission.ReserveResponse(ctx, listingSizeFactor*int64(len(data)))); err != nil {
+		return nil, err
+	}
+	if err := wire.Unmarshal(data, &statuses); err != nil {
+		return nil, err
+	}
+	return statuses, nil
 }
 
 // describeInvalidFiles returns a group with one failing rule for each stored file that this node cannot parse.

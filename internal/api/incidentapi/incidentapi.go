@@ -34,6 +34,9 @@ func Register(router *api.Router, service *incident.Service) {
 				if err != nil {
 					return err
 				}
+				if request.Method == http.MethodGet { // The response to a stored change is never refused.
+					return api.WriteReservedJSON(writer, request, result)
+				}
 				return api.WriteJSON(writer, http.StatusOK, result)
 			})
 	}

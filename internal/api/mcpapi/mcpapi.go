@@ -49,6 +49,11 @@ func (t localTransport) RoundTrip(request *http.Request) (_ *http.Response, err 
 	localRequest := request.WithContext(ctx)
 	localRequest.RemoteAddr = t.parent.RemoteAddr
 	t.handler.ServeHTTP(response, localRequest)
+	// The reservations of localRequest have ended, but the tool has yet to decode and print its response.
+	const responseSizeFactor = 12
+	if err := admission.ReserveResponse(t.parent.Context(), responseSizeFactor*int64(response.Len())); err != nil {
+		return nil, err
+	}
 	return &http.Response{
 		StatusCode: response.status, Header: response.header, Body: io.NopCloser(response), Request: request,
 	}, nil
