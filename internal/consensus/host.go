@@ -102,7 +102,8 @@ type Host struct {
 	isDiskStalled atomic.Bool
 	isDiskHung    atomic.Bool
 	isRolledBack  atomic.Bool
-	snapshotSlots chan struct{} // Limits the snapshots that are in memory for sending.
+	firstNewGroup atomic.Pointer[GroupID] // See SetFirstNewGroup.
+	snapshotSlots chan struct{}           // Limits the snapshots that are in memory for sending.
 
 	pollTimes sync.Map                  // By model.NodeID, the time.Time of the last poll that the peer answered.
 	polledAt  atomic.Pointer[time.Time] // When a poll of a peer last arrived. Nil before the first.

@@ -41,13 +41,23 @@ type rejoin struct {
 	fenceTerm        uint64 // See fenceMissingVoters.
 }
 
+// SetFirstNewGroup states that no node had a replica of a group from id upward when this boot began. The caller must know
+// that from the other nodes, not from this disk.
+func (h *Host) SetFirstNewGroup(id GroupID) { h.firstNewGroup.Store(&id) }
+
+// hasNothingToForget reports whether no earlier boot can have had a replica of the group id.
+func (h *Host) hasNothingToForget(id GroupID) bool {
+	firstNewGroup := h.firstNewGroup.Load()
+	return h.witness.getStamp().BootNumber == 1 || firstNewGroup != nil && id >= *firstNewGroup && !h.IsRolledBack()
+}
+
 func (r *replica) startRejoin() {
 	r.rejoin = rejoin{isQueryInFlight: map[model.NodeID]bool{}, isUnreachable: map[model.NodeID]bool{}}
-	if r.host.witness.getStamp().BootNumber == 1 { // The first boot has nothing to forget.
+	if r.host.hasNothingToForget(r.group.id) {
 		r.completeRejoin()
 		return
 	}
-	// A new replica waits too, because an old disk may have forgotten that it existed.
+	// A new replica of an older group waits too, because an old disk may have forgotten that it existed.
 	r.rejoin.isWaiting, r.rejoin.reports = true, map[model.NodeID]report{}
 	r.rejoin.votersOnDisk, r.rejoin.startTick = r.listKnownVoters(), r.host.tickCount
 	r.advanceRejoin()

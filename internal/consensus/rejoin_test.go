@@ -448,3 +448,31 @@ func TestFirstStampComesFromTheAddressOfItsNode(t *testing.T) {
 		t.Fatalf("the original has stopped: %v", err)
 	}
 }
+
+func TestGroupThatIsNewerThanTheBootNeedsNoMissingVoter(t *testing.T) {
+	const olderGroup, newGroup = testGroup + 1, testGroup + 2
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	for _, node := range c.nodes {
+		node.waitForDurableBoot()
+		node.stop()
+		node.start()
+		c.commit(testGroup, "after")
+	}
+	c.nodes[2].stop()
+	for _, node := range c.nodes[:2] {
+		host := node.host.Load()
+		host.SetFirstNewGroup(newGroup)
+		for _, id := range []GroupID{olderGroup, newGroup} {
+			if err := host.CreateGroup(id, listPeers(c.nodes...)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	c.commit(newGroup, "first")
+	for _, node := range c.nodes[:2] { // An earlier boot can have voted in olderGroup.
+		if !node.getGroup(olderGroup).Status().IsRejoining {
+			t.Errorf("node=%s does not wait for the missing voter of the older group", node.peer.ID)
+		}
+	}
+}

@@ -131,7 +131,9 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 			return nil
 		})
 		c.raiseUnsupportedVersion(ctx)
-		c.completeRegistration(ctx, index)
+		if c.completeRegistration(ctx, index); c.IsRegistered() { // The state is then no older than this process.
+			host.SetFirstNewGroup(GetShardGroup(model.ShardID(len(c.state.ListShards()))))
+		}
 		reconciler := reconciler{
 			client: c.membership, host: host, links: &c.links, transfers: map[model.ShardID]*pendingTransfer{}, startedAt: time.Now(),
 		}

@@ -14,8 +14,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore/objstoretest"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -240,5 +242,45 @@ func TestThirdNodeDownloadsAPartitionWhoseReplicasAreDown(t *testing.T) {
 	}
 	c.sealEpoch()
 	c.updateOwners()
+	c.verifyStoredReads()
+}
+
+// countingBucket counts the reads of each object.
+type countingBucket struct {
+	*objstoretest.Bucket
+	mutex      sync.Mutex
+	readCounts map[string]int // By key.
+}
+
+func (b *countingBucket) ReadRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.readCounts[key]++
+	return b.Bucket.ReadRange(ctx, key, offset, length)
+}
+
+func TestDownloadReadsAManifestOnceEvenIfNoCacheHoldsIt(t *testing.T) {
+	c := newClusterWithUploads(t, 3)
+	bucket, options := &countingBucket{Bucket: &c.bucket, readCounts: map[string]int{}}, c.stores[0].options
+	options.Bucket = bucket
+	c.startStore(0, options)
+	c.deleteAllRollups()
+	store := c.stores[0]
+	clear(bucket.readCounts)
+	pass := &download{
+		downloader: &downloader{
+			replicaSet: store.replicaSet,
+			manifests:  cache.New[string, *uploadedManifest](1),
+		},
+		cells: demand{times: segment.TimeSet{model.AllTime}},
+	}
+	c.requireSuccess(pass.fillReplicas(t.Context(), store.listCurrentReplicas()))
+	var readCounts []int
+	for _, entry := range c.state.ListRollupManifests() {
+		readCounts = append(readCounts, bucket.readCounts[entry.Key])
+	}
+	if slices.Max(readCounts) != 1 {
+		t.Errorf("manifest read_counts=%v, expected at most one each", readCounts)
+	}
 	c.verifyStoredReads()
 }

@@ -27,13 +27,40 @@ type download struct {
 	isLeftToPeer [PartitionCount]bool
 }
 
+type manifestLoader func() (*uploadedManifest, error)
+
+// loadManifest returns the part of the manifest of entry that describes group. Its size is thus near that of the
+// replicas' own state.
+func (d *download) loadManifest(
+	ctx context.Context, entry catalog.RollupManifest, group []*replica,
+) (*uploadedManifest, error) {
+	whole, err := d.manifests.GetOrCompute(ctx, entry.Key, func(ctx context.Context) (*uploadedManifest, int64, error) {
+		const decodedSizeFactor = 6
+		fetched, err := d.fetchManifest(ctx, entry)
+		return fetched, decodedSizeFactor * entry.SizeBytes, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	selected := *whole
+	selected.Replicas = slices.DeleteFunc(slices.Clone(whole.Replicas), func(state replicaState) bool {
+		return !slices.ContainsFunc(group, func(r *replica) bool { return r.partition == state.Partition })
+	})
+	return &selected, nil
+}
+
+// fillReplicas loads each manifest at most once, whether or not the manifests fit their cache.
 func (d *download) fillReplicas(ctx context.Context, group []*replica) error {
 	const concurrency = 16
 	entries := d.options.Catalog.State().ListRollupManifests()
+	loaders := make([]manifestLoader, len(entries))
+	for index, entry := range entries {
+		loaders[index] = sync.OnceValues(func() (*uploadedManifest, error) { return d.loadManifest(ctx, entry, group) })
+	}
 	err := admission.ForEach(ctx, len(group), concurrency, func(ctx context.Context, index int) error {
-		for _, entry := range entries {
+		for entryIndex, entry := range entries {
 			if _, exists := entry.Scores[uint16(group[index].partition)]; exists {
-				if err := d.fillReplica(ctx, group[index], entry); err != nil {
+				if err := d.fillReplica(ctx, group[index], loaders[entryIndex]); err != nil {
 					return err
 				}
 			}
@@ -68,17 +95,13 @@ func (d *download) listNeededCells(r *replica) (needed []gapLayer) {
 	return needed
 }
 
-// fillReplica gives r the needed cells that the manifest of entry has, and that no later epoch has changed.
-func (d *download) fillReplica(ctx context.Context, r *replica, entry catalog.RollupManifest) error {
+// fillReplica gives r the needed cells that a manifest has, and that no later epoch has changed.
+func (d *download) fillReplica(ctx context.Context, r *replica, loadManifest manifestLoader) error {
 	needed := d.listNeededCells(r)
 	if len(needed) == 0 {
 		return nil
 	}
-	source, err := d.manifests.GetOrCompute(ctx, entry.Key, func(ctx context.Context) (*uploadedManifest, int64, error) {
-		const decodedSizeFactor = 6
-		fetched, err := d.fetchManifest(ctx, entry)
-		return fetched, decodedSizeFactor * entry.SizeBytes, err
-	})
+	source, err := loadManifest()
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,15 @@
+# Rollup manifests were downloaded again for each partition
+
+Status: fixed
+
+**Found by** an independent model tester.
+
+**Symptom.** After `rollups/` was deleted with 30 tenants, nodes downloaded about 10 GiB from a bucket of 22 MiB, and investigations hung.
+
+**Cause.** `fillReplicas` looped over partitions outside and manifests inside, and relied on a cache that the manifests exceeded.
+
+**Fix.** A pass loads each manifest at most once, and keeps the states of its own partitions. Swapping the loops was rejected: in a large
+cluster a manifest has only one or two of a node's partitions, so their downloads would no longer overlap. A read that waits for
+a download still makes a pass of its own.
+
+**Test.** `TestDownloadReadsAManifestOnceEvenIfNoCacheHoldsIt`.
