@@ -176,7 +176,8 @@ func TestUpgradeCorrectsCountersWithExemplarsOrReorderedResources(t *testing.T) 
 				t.Errorf("metadata counts as point_count=%d, expected 0", pointCount)
 			}
 			for _, gap := range c.stores[0].replicas[GetPartition(testTenants[0], "db")].Load().getNewestView().gaps {
-				if gap.Service == plainService {
+				// The first point of any stream after the upgrade has no known predecessor, so its minute is rebuilt.
+				if gap.Service == plainService && gap.Times.GetBounds().Start < c.nowNanos-summary.MinuteNanos {
 					t.Errorf("service=%q has a gap, although no rule affects it", gap.Service)
 				}
 			}

@@ -4,6 +4,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
+- [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
+- [Listings merge series that a query separates](listing-merges-series.md)
+- [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
+- [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
+- [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
+- [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
 ## Limits
 
@@ -14,7 +20,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
 - [A read of a damaged log entry discarded the node at once (open for a restart)](damaged-entry-discards-node.md)
 - [A damaged cold object cannot be repaired](damaged-object-has-no-other-copy.md)
-- [`declare-lost` beside an old disk loses batches (open)](declare-lost-beside-old-disk.md)
+- [`declare-lost` beside an old disk loses batches](declare-lost-beside-old-disk.md)
+- [An erasure of many distinct values is incomplete](erasure-incomplete-above-256-values.md)
 - [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
@@ -24,20 +31,25 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
+- [Lost nodes acknowledge batches after a recovery](lost-nodes-acknowledge-after-recovery.md)
 - [Numbered batches of changing hosts need a source](numbered-batches-of-changing-hosts-need-a-source.md)
 - [Each side of a partition admitted a tenant's whole rate](partition-multiplies-tenant-rate.md)
 - [Small cases of the read APIs](read-api-small-cases.md)
 - [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
+- [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
 - [Slow clocks at `admin init` admit records past retention (open)](slow-clocks-at-creation-admit-old-records.md)
 - [One stale answer of the bucket lost a backup or its objects](stale-read-releases-abandoned-backup.md)
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
+- [Two old disks beside a down voter lose batches](two-old-disks-beside-down-voter.md)
+- [A VM that is reverted with its memory can lose batches](vm-reverted-with-memory.md)
 
 ## Fixed
 
+- [A restore could select the backup of an abandoned attempt at a new cluster](abandoned-attempt-is-restored.md)
 - [Abandoned backups lost their objects, or were not recognized](abandoned-backup-cases.md)
 - [A request got 200 although some of it was ignored](acknowledged-request-partly-ignored.md)
 - [Lost nodes acknowledged batches after the stated gap](acknowledgements-after-a-recovery.md)
@@ -51,12 +63,14 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An agent delivered to itself](agent-delivers-to-itself.md)
 - [Four outcomes changed through the agent](agent-differs-from-node.md)
 - [The agent deleted quarantined batches to make room](agent-evicts-quarantined-batches.md)
+- [An agent forgot its redaction rules](agent-forgets-redaction-rules.md)
 - [The agent ignored `X-Receive-Time`](agent-ignores-receive-time.md)
 - [A pending closing batch ended a running agent's source](agent-pending-close-retires-running-source.md)
 - [The agent acknowledged and then quarantined batches of an unusual source](agent-quarantines-unusual-source.md)
 - [One of the agent's rejections could hide one of the store's](agent-rejection-hides-another.md)
 - [The documented resend stored a corrupt batch](agent-resends-corrupt-file.md)
 - [An agent's signals retired each other](agent-signals-retire-each-other.md)
+- [An agent's watermark passed a missing batch after 1,024 later ones](agent-skips-missing-batch.md)
 - [One disk fault stopped the agent's delivery](agent-spool-disk-faults.md)
 - [A stalled application behind an agent got its caller blamed](agent-stalled-application-not-lagging.md)
 - [The agent stored one tenant's records under another](agent-stores-under-another-tenant.md)
@@ -64,24 +78,34 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The agent's watermark passed a long-running process](agent-watermark-hides-lagging-process.md)
 - [The agent's watermark passed requests in backoff](agent-watermark-passes-collector-backoff.md)
 - [One bad URL made the agent quarantine valid batches, or stop](agent-with-one-bad-url.md)
+- [An alert was paged with the cause of an unrelated fault](alert-gets-cause-of-unrelated-fault.md)
+- [Listings of alerts and answers of MCP tools reserved no memory](alert-listing-exceeds-memory.md)
 - [No alert fired for two failures that remove a node's metrics](alerts-miss-absent-metrics.md)
 - [Three failures had no firing alert](alerts-miss-lasting-failures.md)
 - [No alert fired without the catalog](alerts-silent-without-catalog.md)
 - [Expired archived parts were deleted before the backup](archive-deletes-before-backup.md)
+- [The mask of an attribute deleted the rest of a line](attribute-mask-deletes-rest-of-line.md)
+- [Attribute rules missed nested values, and were slow](attribute-rule-misses-json-and-url-values.md)
+- [The audit dropped records on a healthy cluster](audit-drops-records-of-a-burst.md)
+- [A flipped bit in the audit spool invented a request](audit-spool-damage-alters-records.md)
 - [A merge with 14,040 cold outputs never committed](backfill-merge-never-commits.md)
+- [`admin backup` succeeded without a restore point](backup-succeeds-without-batches.md)
 - [The first node that got a bucket moved all old parts there](bucket-added-by-rolling-restart.md)
 - [A bucket outage made queries avoid healthy nodes](bucket-outage-marks-nodes-failed.md)
 - [The bucket survey hid the node's own error](bucket-survey-hides-error.md)
 - [A slow bucket stayed unreadable after a short outage](buckets-slow-bucket-after-outage.md)
 - [A burst at a leader's restart was not limited](burst-at-restart-is-not-limited.md)
 - [A repeated listing could fail after its part was archived](cached-first-rows-lack-archived-entry.md)
+- [The card rule missed spellings and lengths](card-rule-misses-spellings.md)
 - [An outage of the catalog counted as the senders' silence](catalog-outage-completes-windows.md)
 - [An outage of the catalog put current rows into the cold tier](catalog-outage-makes-rows-cold.md)
+- [Snapshots shared cached reads of different rows](change-listing-cache-ignores-erasure.md)
 - [Changed rules would have changed pinned results during an upgrade](changed-rules-under-old-snapshots.md)
 - [An application's watermark stayed in 1973](changes-agent-watermark-stays-in-1973.md)
 - [A lone aggregate got 429 on every attempt](changes-lone-query-always-gets-429.md)
 - [A pinned log query got 200 or 400 by attempt](changes-pinned-logql-refusal-varies.md)
 - [Refused uploads were reset](changes-refused-uploads-are-reset.md)
+- [Counters with a changing start time gave `no_anomaly`](changing-start-time-gives-no-anomaly.md)
 - [The client hung on a paused node](client-hangs-on-paused-node.md)
 - [The agent accepted another tenant's key for ever](clients-agent-unknown-key-is-cached.md)
 - [The agent forwarded a watermark past a missing batch](clients-agent-watermark-passes-missing-batch.md)
@@ -100,9 +124,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`admin compact` always failed for small parts with large indexes](compact-never-finishes.md)
 - [A compaction neither finished nor failed under load](compact-under-load.md)
 - [`admin compact` did not wait for the move of a late output](compaction-omits-late-output.md)
+- [Repeated compactions prevented every restore point](compactions-prevent-restore-points.md)
+- [A complete erasure left values in reports](complete-erasure-leaves-value-in-report.md)
 - [Two attempts in flight on different routes were both stored](concurrent-attempts-on-two-routes.md)
 - [Concurrent exports waited for each other's memory, until one was aborted](concurrent-exports-deadlock.md)
 - [Concurrent `admin init` commands left no node ready](concurrent-init.md)
+- [Two simultaneous additions lost a redaction rule](concurrent-redaction-add-loses-rule.md)
 - [Concurrent sessions of one source superseded each other](concurrent-sessions-supersede-each-other.md)
 - [Unfinished headers took a node past its budget, without a key](connections-exceed-memory-budget.md)
 - [Exemplars were missed, and exports lost unknown fields](connector-small-cases-otlp.md)
@@ -110,6 +137,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The wait for a voter with a full disk named two remedies that did not apply](core-reboot-beside-full-disk.md)
 - [A failed open of a segment lost all later batches](core-wal-segment-open-failure.md)
 - [One flipped bit made a node exit at every start](corrupt-directory-stops-node.md)
+- [Undetected corruption beside a lost machine lost rows](corrupt-file-beside-lost-node.md)
 - [A count failed once it could use rollups](count-query-rollup-memory.md)
 - [Logs counted as covered beyond their watermark, or by another sender's](coverage-exceeds-declared-watermark.md)
 - [The coverage of a churning tenant exceeded the memory budget](coverage-of-churning-tenant-exceeds-memory.md)
@@ -120,10 +148,13 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A node with a damaged log reported safe under a catalog leader of 0.3.0](damage-unreported-under-old-leader.md)
 - [The status counted copies that the scrub had found damaged](damaged-copies-small-cases-status.md)
 - [One damaged manifest file stopped the deletion of all archived parts](damaged-manifest-stops-expiry.md)
+- [One damaged manifest file stopped the sweep and every erasure](damaged-manifest-stops-sweep.md)
 - [`declare-lost` retired a running node with the last copies](declare-lost-accepts-running-node.md)
 - [A node that was declared lost deleted the only copy of batches](declared-lost-node-deletes-only-copy.md)
 - [One coverage read took twice a node's memory](declared-services-exhaust-memory.md)
 - [A deleted or corrupt backup was not written again](deleted-backup-not-rewritten.md)
+- [A deleted pod never ended in a large scrape of kube-state-metrics](deleted-pod-in-large-scrape-never-ends.md)
+- [A deleted recording rule kept its series for 5 minutes](deleted-rule-keeps-its-series.md)
 - [The demo exited in an outage](demo-exits-in-an-outage.md)
 - [Backups stopped silently without `s3:ListBucket`](denied-listing-stops-backups-silently.md)
 - [Dense refusals kept a healthy tenant minutes behind](dense-refusals-delay-investigations.md)
@@ -132,8 +163,10 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A resumed development cluster forgot its configuration](dev-resume-forgets-config.md)
 - [A mistyped prefix on one node committed unreadable objects](differing-bucket-prefix.md)
 - [One node's shorter tier ages were not reported](differing-tier-ages-not-reported.md)
+- [A start from old copies of all data directories was not reported](directory-rollback-is-not-reported.md)
 - [After a rollback of all directories, new backups were deleted](directory-rollback-keeps-abandoned-backup.md)
 - [Attribute keys that contain IDs exhausted each leader](distinct-attribute-keys-kill-each-leader.md)
+- [One down node shrank every group to three voters](down-node-shrinks-five-voters.md)
 - [Two machines with one host name destroyed the catalog](duplicate-host-name-destroys-quorum.md)
 - [Duplicates that the store cannot recognize](duplicates-without-identity.md)
 - [Without a bucket, early merges filled half-empty disks](early-merges-fill-disks.md)
@@ -141,9 +174,16 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`--snapshot ''` read without a pin](empty-flag-selects-default.md)
 - [An empty setting disabled keys or the cold tier](empty-settings-disable-keys.md)
 - [An empty snapshot ID read without a pin](empty-snapshot-reads-unpinned.md)
+- [An end of an instance hid its undelivered records](end-hides-backlog.md)
+- [A limited erasure masked arriving records outside its scope](erasure-masks-records-outside-its-scope.md)
+- [An erasure missed quotes of values that rows had only in text](erasure-misses-value-without-key.md)
+- [An erasure of a time range inflated a counter](erasure-of-time-range-inflates-counter.md)
 - [Errors did not name the wait for a voter](errors-hide-the-awaited-voter.md)
 - [An exact retry from before retention got 409](exact-retry-gets-conflict.md)
+- [An exemplar reset its counter in investigations](exemplar-resets-counter-in-investigations.md)
 - [A retry with a late exemplar could be stored twice across `finalize-upgrade`](exemplar-retry-across-finalize.md)
+- [Exemplars made a native histogram count twice](exemplars-halve-max-series.md)
+- [Exemplars made healthy targets unaccounted](exemplars-make-targets-unaccounted.md)
 - [The expiry of 25,000 tenants stalled the catalog](expiry-of-many-tenants-stalls-catalog.md)
 - [An export went on after the release of its snapshot](export-outlasts-release.md)
 - [A truncated export looked complete over HTTP/1.0](export-truncated-over-http10.md)
@@ -154,6 +194,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`finalize-upgrade` succeeded directly after a member had stopped](finalize-upgrade-after-a-stop.md)
 - [The retry of a stored first heartbeat got 400](first-heartbeat-retry-is-refused.md)
 - [A known instance's first logs were not awaited](first-logs-of-known-instance.md)
+- [A query was covered before the first records of a service's signal](first-signal-of-service-is-estimated.md)
+- [A cut-off shard acknowledged the first spread batch of a tenant](first-spread-batch-in-partition.md)
 - [A tenant's first spread batches were not a prefix](first-spread-batches-lose-prefix.md)
 - [A gateway's first watermark closed origins that a second gateway carried](first-watermark-closes-shared-origins.md)
 - [A flush committed a part that no node could open](flush-commits-unreadable-page.md)
@@ -165,22 +207,30 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Disks that were full of flushed parts never emptied](full-disks-of-flushed-parts-never-expire.md)
 - [Small disks without a bucket stayed full when flushed parts mixed two retentions](full-disks-with-two-retentions.md)
 - [The gap for late records was missing in two cases, and needless in one](gap-for-late-records-is-missing-or-needless.md)
+- [A gateway's batch waited for the shard of another host](gateway-batch-waits-for-other-shard.md)
 - [A grouping by log body reserved too little memory](grouping-by-body-reserves-too-little.md)
 - [With half of the members down, cold moves stopped silently and deletions went on](half-of-members-down.md)
 - [Halving a block counted toward the limit of the request](halving-a-block-counts-toward-the-request.md)
 - [A hanging bucket was reported as "context canceled"](hanging-bucket-reported-as-canceled.md)
+- [Batches without headers took a sender's sequence numbers](headerless-batch-takes-sequence.md)
 - [The status and `/ready` reported health while reads failed](health-reported-while-reads-fail.md)
 - [Service lists of heartbeats exhausted all replicas](heartbeat-services-exceed-memory-budget.md)
 - [Listings did not state a held epoch](held-epoch-is-not-stated.md)
 - [Cached evidence crossed finalize-upgrade](history-evidence-cache-crosses-finalize.md)
 - [The upgrade silenced the targets of a named Prometheus](history-upgrade-silences-prometheus.md)
+- [A retry doubled after a removed host rule and a restore into another shard count](host-rule-and-restore-double-retry.md)
 - [One hung disk blocked the reads of healthy nodes](hung-disk-blocks-reads-of-healthy-nodes.md)
 - [A shortened retention forgot idle streams early](idle-stream-after-shorter-retention.md)
+- [A merged incident had the impact of its first service](incident-impact-of-first-service.md)
+- [A second episode erased the first cause, or kept it](incident-keeps-cause-of-earlier-episode.md)
+- [An alert fired while no incident was open](incident-status-contradicts-alert.md)
+- [An incident showed three firings as one](incident-timeline-loses-refiring.md)
 - [Ingest needed the bucket once a batch index was cold](ingest-needs-bucket-for-cold-batch-index.md)
 - [Instance churn exhausted all replicas](instance-churn-exceeds-memory-budget.md)
 - [A summary gave the share of failures of the first hosts only](interfaces-delta-figures.md)
 - [An interrupted restore left the old backup for ever](interrupted-restore-keeps-stale-backup.md)
 - [An interrupted upload got a permanent 400](interrupted-upload-gets-400.md)
+- [A stored rule file that no longer parsed resolved its alerts](invalid-rule-file-resolves-alerts.md)
 - [A backoff of clients counted as a recovery](investigation-backoff-is-recovery.md)
 - [An outage in the baseline counted as normal](investigation-baseline-contains-outage.md)
 - [A resource that only some instances exhausted was missed](investigation-busy-instances.md)
@@ -223,6 +273,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Harm to one operation vanished after an hour](investigation-onset-over-an-hour-ago.md)
 - [Fewer health checks, or more slow requests of one kind, were a cause](investigation-operation-mix.md)
 - [A panic when a database host was alone in its zone](investigation-panic-database-exporter.md)
+- [A peer that was last called hours ago made fleet-wide investigations panic](investigation-panic-on-former-peer.md)
 - [A step that half of the requests skip was missed](investigation-partly-skipped-step.md)
 - [The pause between the runs of a job counted as lost requests](investigation-pause-between-job-runs.md)
 - [Requests that had not ended were lost demand](investigation-pending-requests.md)
@@ -271,8 +322,11 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A new instance whose first batch lacked a watermark was no successor](late-first-watermark-is-no-successor.md)
 - [A report said that a late host had stopped sending](late-host-called-stopped.md)
 - [The agent's watermark passed a new process that was 40 s late](late-process-behind-agent.md)
+- [A former session's late batch hid the stall of the current one](late-session-hides-stall.md)
+- [A partitioned or paused leader ignored an acknowledged redaction rule](leader-without-catalog-ignores-redaction-rule.md)
 - [A lease of 290 years expired in 1732](lease-overflows-expiry-time.md)
 - [Two checkers had been loosened after they failed](lenient-promise-checkers.md)
+- [A limited erasure reset an unrelated alert](limited-erasure-resolves-unrelated-alert.md)
 - [The test of reservations failed once under load](live-heap-test-failed-under-load.md)
 - [A lagging host was retired by one marker, or with another gateway](live-origin-is-retired.md)
 - [The load generator leaked a pin at its end](loadgen-leaks-a-pin.md)
@@ -281,11 +335,15 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Parts of the log were outside the backlog](log-is-outside-the-backlog.md)
 - [Log lines with number lists exhausted each merge worker](log-number-lists-kill-each-merge-worker.md)
 - [LogQL's division by zero differed from Loki's](logql-division-by-zero.md)
+- [`json` extracted nothing from a truncated line](logql-omits-lines-with-invalid-json.md)
 - [LogQL differed from Loki in seven small cases](logql-small-cases.md)
 - [Small cases of the Loki and Prometheus APIs](loki-and-prometheus-small-cases.md)
+- [Equal Loki lines of a stream with the label `instance` were dropped](loki-equal-lines-are-dropped.md)
 - [LogQL grouped by a log attribute that it had not read](loki-grouping-ignores-log-attribute.md)
 - [LogQL label collisions hid lines](loki-label-collisions-hide-lines.md)
+- [The copy of a Loki label escaped its rule](loki-label-copy-escapes-masking.md)
 - [One log line exhausted a node in LogQL](loki-one-line-exhausts-node.md)
+- [A pushed line was not found by its own labels](loki-push-changes-labels.md)
 - [A Loki tail omitted punctual lines after a pause](loki-tail-omits-lines-after-a-pause.md)
 - [A Loki tail omitted lines without `dropped_entries`](loki-tail-omits-lines-silently.md)
 - [A Loki tail omitted lines that were over 2 minutes late](loki-tail-omits-very-late-lines.md)
@@ -293,8 +351,13 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Long words in log lines stopped the flushes of a shard](long-log-words-block-flushes.md)
 - [Long series exceeded the budget in flushes and merges](long-series-exceed-memory-budget.md)
 - [A long service name stalled the catalog](long-service-name-stalls-catalog.md)
+- [Lost nodes deleted objects that the survivors listed](lost-nodes-delete-objects.md)
+- [A lost object stopped an erasure for ever](lost-object-blocks-erasure.md)
 - [One batch with many services stopped all flushes](many-services-stop-all-flushes.md)
 - [Thousands of tenants exhausted a replacement node](many-tenants-kill-replacement-node.md)
+- [A mask made a JSON body invalid](mask-makes-json-body-invalid.md)
+- [A changed mask hid the stored rows of a resend](masked-retry-doubles.md)
+- [A masked series counted as a new one](masked-series-counts-twice.md)
 - [An unreachable copy of a directory and its node registered in turn](members-unreachable-copy.md)
 - [The merge backlog grew without refusals](merge-backlog-grows-without-refusals.md)
 - [A merge of large records exceeded the budget](merge-of-large-records-exceeds-memory.md)
@@ -304,6 +367,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A mistyped data directory discarded intact parts](mistyped-data-directory-discards-intact-parts.md)
 - [A node that missed the move of the cold tier wrote to the old location](moved-bucket-with-forgotten-node.md)
 - [Origins that had moved were reported as forgotten](moved-origins-are-reported-as-forgotten.md)
+- [A new agent wrote card numbers to its spool](new-agent-spools-unmasked-values.md)
 - [A new data directory was not durable](new-data-directory-not-durable.md)
 - [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
 - [A new or steadily late instance got its caller blamed](new-instance-is-not-lagging.md)
@@ -311,6 +375,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A new scrape succeeded a stalled instance of the same protocol](new-scrape-replaces-stalled-instance.md)
 - [A default `no_anomaly` had a false gap about further signals](no-anomaly-counts-unlisted-signals.md)
 - [A node forwarded nothing to replicas that were cut off from the catalog](no-forwarding-to-replicas-without-catalog.md)
+- [A node that failed just before add-shards blocked the new shards, and backups](node-failure-blocks-added-shards.md)
 - [A node without the bucket stopped moves silently, and failed reads of manifest files](node-without-bucket.md)
 - [The scrub skipped objects, and reported damage only in the log](object-scrub-skips-objects.md)
 - [Some responses of the object store were misread](object-store-responses-misread.md)
@@ -320,6 +385,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Booting old copies of all directories deleted the newest backup](old-directories-delete-newest-backup.md)
 - [After a rollback of all directories, old snapshot IDs read other data](old-directories-reuse-snapshot-ids.md)
 - [Open: dense refusals beside old records count as a backlog](old-records-make-refusals-a-backlog.md)
+- [Replaced rule files outlived a complete erasure](old-rule-files-are-not-searched.md)
 - [One node's file deleted the history without a grace period](one-node-config-bypasses-retention-grace.md)
 - [One Prometheus hid the stall of another](one-prometheus-hides-stall-of-another.md)
 - [One node that the bucket refused failed all cold reads](one-refused-node-fails-cold-reads.md)
@@ -334,9 +400,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The exported buckets of a float histogram did not add up to its count](otlp-export-rounds-buckets-apart.md)
 - [Log text became Markdown structure](output-small-cases-markdown.md)
 - [A secret in a start error, and the simulator's `Host` check](output-small-cases-object-store.md)
+- [An oversized retry got 413 although its rows were stored](oversized-retry-doubles.md)
+- [A panic in an RPC handler or over stored input stopped the node](panic-in-handler-stops-node.md)
 - [A partly copied keys file gave 401](partly-copied-keys-file-gives-401.md)
 - [A paused catalog leader completed windows and set the time back](paused-catalog-leader-clocks.md)
 - [A paused planner left both copies of a part on one node](paused-planner-leaves-both-copies-on-one-node.md)
+- [An agent's old closure ended an application's stream before its backlog](pending-closure-ends-application-stream.md)
 - [A pinned read alternated between 200 and 400](pinned-count-depends-on-pooled-buffer.md)
 - [One late record made a pinned investigation fail](pinned-investigation-late-record.md)
 - [A pinned listing changed between 200 and 400 with a merge](pinned-listing-fails-after-merge.md)
@@ -345,11 +414,13 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One node's shorter tier ages moved data for good](planner-tier-ages.md)
 - [A job or a restart on another host retired a stalled host](process-of-older-host-replaces-stalled-host.md)
 - [A derived `instance` or `job` hid series](promql-derived-instance-hides-series.md)
+- [A lone sample of a concurrent stream inflated `rate`](promql-ended-stream-inflates-rate.md)
 - [`info()` ignored `offset` and `@` below a function](promql-info-ignores-offset.md)
 - [An instant query with `smoothed` or `anchored` got 422](promql-instant-smoothed-gets-422.md)
 - [A resource with only an identity had a `target_info`](promql-invented-target-info.md)
 - [`irate` of two senders with equal schedules was 30,000 instead of 2](promql-irate-of-aligned-deltas.md)
 - [`irate` of deltas counted one sender several times](promql-irate-of-overlapping-starts.md)
+- [A listing until the year 9999 was empty](promql-listing-until-year-9999-is-empty.md)
 - [A PromQL graph outlasted its client, and held all slots](promql-long-window-outlasts-disconnect.md)
 - [A memory refusal depended on the layout of parts](promql-memory-refusal-depends-on-layout.md)
 - [PromQL missed a warning of conflicting counter resets](promql-missing-reset-warning.md)
@@ -368,11 +439,18 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Two fixes of reads misbehaved during an upgrade](read-fixes-during-an-upgrade.md)
 - [A read got no answer while both copies were cut off](read-hangs-with-both-copies-cut-off.md)
 - [A node with a read-only or stalled disk counted as a replica](read-only-disk-counts-as-replica.md)
+- [The status said "readable" without any voter of a shard](readable-status-without-shard.md)
 - [A replacement was ready without replicas](ready-before-replacement-has-replicas.md)
 - [Rebalancing left some parts in one zone](rebalancing-skips-second-zone.md)
 - [A reboot during a drain left groups without fault tolerance](reboot-during-drain-loses-fault-tolerance.md)
 - [Protobuf records of another signal got a plain 200](records-of-another-signal-get-200.md)
+- [A stream could not skip its lost sequences after 10 minutes or a retirement](recovered-stream-cannot-skip.md)
+- [A recovery dropped a redaction rule and did not say so](recovery-drops-rules.md)
+- [A recovery stated a gap of days that it had not printed](recovery-states-unprinted-gap.md)
+- [A read of the redaction key was not audited](redaction-key-read-is-not-audited.md)
+- [A pair of Prometheus servers gave dips and unequal counts](redundant-servers-wrong-answers.md)
 - [The refusals of many tenants delayed all](refusals-of-many-tenants-delay-all.md)
+- [A refused recovery left markers that later stopped healthy nodes](refused-recovery-leaves-fence.md)
 - [A 429 during an upload did not hold coverage back](refused-upload-completes-windows.md)
 - [The limits on regular expressions restarted for each aggregate](regex-budget-per-aggregate.md)
 - [One cut link failed every release after 10 s](release-blocked-by-one-cut-link.md)
@@ -380,25 +458,38 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`admin remove` accepted a voter of the catalog](remove-accepts-catalog-voter.md)
 - [A removed target without `up` stayed silent](removed-target-without-up-stays-silent.md)
 - [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
+- [A repeated change was stored again](repeated-change-is-stored-again.md)
+- [A repeated erasure was complete while notes had the value](repeated-erasure-leaves-value-in-notes.md)
 - [A replaced agent waits for a batch that its predecessor acknowledged](replaced-agent-awaits-acknowledged-batch.md)
+- [A replaced exporter left the pods that it described unaccounted](replaced-exporter-leaves-origins-unaccounted.md)
 - [Replaced origins were reported as forgotten](replaced-origins-are-reported-as-forgotten.md)
 - [A replacement counted on a node that had stopped too](replacement-beside-silent-node.md)
 - [The replacement of a closed pod retired a stalled host](replacement-of-closed-instance-replaces-stalled-host.md)
 - [A report that was dated before retention was deleted](report-dated-before-retention.md)
+- [Reports and audit records stored values that a rule selects](report-stores-redacted-value.md)
 - [A fleet-wide request waits for the rebuild of a rollup gap (open)](request-waits-for-rollup-gap.md)
+- [After a recovery, a resend was a duplicate of rows that were gone](resend-after-recovery-is-dropped.md)
+- [A resend from the printed restore point was stored twice](resend-from-restore-point-doubles.md)
 - [A resend was dropped because of another batch's rows](resend-matches-rows-of-another-batch.md)
 - [A resend was dropped because another resend had the same rows](resend-shares-rows-with-another-resend.md)
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [A gateway's first watermark made it the successor of a host that it never carried](resends-gateway-succeeds-host.md)
 - [A retry was stored twice after its part had lost another tenant's expired rows](resends-retry-after-partial-expiry.md)
 - [The scrape of a host succeeded its stalled OTLP metrics under another name](resends-stalled-origins.md)
+- [The order of resource attributes split streams](resource-attribute-order-splits-streams.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [A restarted agent's retry was stored again by a leader of 0.3.0](restarted-agent-spreads-retries.md)
 - [A replacement that restarted was ready before its repair](restarted-replacement-is-ready.md)
+- [A restarted survivor followed the catalog of the fenced nodes](restarted-survivor-follows-fenced-nodes.md)
+- [After a restore, a repeated log line was taken for a resend](restore-drops-repeated-log-line.md)
+- [A restore from before an erasure returned its values without a notice](restore-forgets-erasure.md)
+- [A restore adopted a backup whose objects the bucket lacked](restore-ignores-missing-objects.md)
 - [A restore imported all parts in one catalog entry](restore-is-one-catalog-entry.md)
 - [After a restore, points without a time were stored in 1970](restore-lifts-the-retention-of-new-records.md)
 - [An old cluster deleted the objects of its successor](restored-cluster-deletes-objects.md)
 - [Clusters with a common ancestor overwrote each other's objects](restored-clusters-overwrite-objects.md)
+- [Rows of a restored flush were never compared with a resend](restored-flush-doubles-resend.md)
+- [Restored sessions changed a pinned listing of origins](restored-sessions-vary-under-pin.md)
 - [A rolling restart to a longer retention deleted acknowledged records](retention-settings-misapplied.md)
 - [`retired/` held the space that the repair needed](retired-files-block-repair.md)
 - [A node that was declared lost made a survivor discard its state](retired-witness-destroys-quorum.md)
@@ -406,6 +497,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A retry after a restore was stored twice](retry-after-restore-is-stored-twice.md)
 - [A retry hid the rejections of its first attempt](retry-hides-rejected-records.md)
 - [The retry of an oversized batch got 413 although it was stored](retry-of-oversized-batch-is-refused.md)
+- [A retry of restored, archived rows was stored again](retry-of-restored-archived-rows-doubles.md)
+- [The retry of a spread batch was acknowledged before its report](retry-of-spread-batch-skips-report.md)
+- [A retry reported stored records as rejected, and an agent accepted records that it never stored](retry-reports-stored-records-as-rejected.md)
 - [An exact retry went to another shard](retry-routed-to-another-shard.md)
 - [An application's retry was stored again after its agent's upgrade](retry-with-watermark-across-agent-upgrade.md)
 - [A returned machine retired the last copies of its replacement](returned-machine-retires-its-replacement.md)
@@ -415,22 +509,30 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The end of a rollup eviction lost unflushed rows](rollup-eviction-loses-unflushed.md)
 - [A large rollup gap was never rebuilt](rollup-gap-never-rebuilt.md)
 - [The rollup journal and manifest were outside the disk limit](rollup-journal-outside-disk-limit.md)
+- [Rollup manifests were downloaded again for each partition](rollup-manifests-are-downloaded-per-partition.md)
 - [An overflow series hid the fault of a neighbor](rollup-overflow-hides-neighbor.md)
 - [Reads of all services waited for the end of an outage](rollup-reads-queue-in-an-outage.md)
 - [Rows of one nanosecond must fit the limit of one read](rows-of-one-nanosecond-exceed-read-limit.md)
 - [Large responses between nodes were outside the memory budget](rpc-buffers-are-unreserved.md)
+- [A rule with over 10,000 alerts fired none](rule-above-alert-limit-fires-none.md)
+- [A rule that was deleted during a failover never resolved](rule-deleted-in-failover-never-resolves.md)
+- [An edit of a rule resolved its firing alert](rule-edit-resolves-firing-alert.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
+- [The status called one copy safe, and four of five voters unsafe](safe-status-with-one-copy.md)
 - [One disk that was emptied twice stopped a group for ever](same-disk-emptied-twice.md)
 - [A scale-down at a low rate was inconclusive](scale-down-at-low-rate-is-inconclusive.md)
 - [A scale-down hid later harm](scale-down-hides-later-harm.md)
 - [The scrub verified the page cache](scrub-reads-page-cache.md)
+- [The successor of a trial cluster deleted the objects of the running original](second-restore-deletes-running-cluster.md)
 - [A spread batch was stored again when its retry had a watermark](senders-agent-retry-of-spread-batch.md)
 - [A JSON retry across the upgrade was stored twice or got 409](senders-json-retry-across-upgrade.md)
 - [A numbered batch was stored in another sender's stream](senders-unnamed-stream-takes-other-sender.md)
+- [`max_series` blocked all metrics of an agent](series-limit-blocks-agent.md)
 - [A series named `remote_write_metadata` was invisible in PromQL](series-named-remote-write-metadata-is-invisible.md)
 - [The services list lost an ongoing incident](services-list-loses-ongoing-incident.md)
 - [Two rules took a shard's outage for silence](shard-outage-completes-idle-origins.md)
 - [A shard without a quorum failed the reads of all tenants](shard-without-quorum-fails-all-reads.md)
+- [A short alert never paged while its group caught up](short-alert-is-lost-in-catch-up.md)
 - [A bucket outage of 2 s failed a cold read that was under way](short-outage-fails-running-cold-read.md)
 - [A slow but working bucket failed cold queries](slow-bucket-fails-cold-reads.md)
 - [One stopped clock became the cluster time after downtime](slow-clock-sets-time-after-downtime.md)
@@ -440,6 +542,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Small differences from Loki and Jaeger](small-differences-from-loki-and-jaeger.md)
 - [A small stall during a scale-out counted as a replacement](small-stall-during-scale-out-is-missed.md)
 - [Three small cases of reads under a snapshot](snapshot-read-small-cases.md)
+- [Many tenants with occasional spread batches prevented every restore point](sparse-tenants-block-restore-points.md)
 - [One 429 every 40 s made a healthy tenant inconclusive](sporadic-refusals-stop-coverage.md)
 - [A spread batch overtook earlier acknowledged ones](spread-batch-overtakes-earlier-batch.md)
 - [A spread batch overtook single-host and numbered ones](spread-batch-overtakes-single-host-batch.md)
@@ -450,6 +553,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Instances that stalled as others started counted as replaced](stall-during-scale-out.md)
 - [One stalled disk blocked the flushes of all nodes](stalled-disk-blocks-all-flushes.md)
 - [A live host's stalled logs counted as a scale-down](stalled-logs-count-as-scale-down.md)
+- [A stalled merge could write values after an erasure](stalled-merge-writes-unmasked.md)
 - [The status was safe one failure before all reads stopped](status-ignores-catalog-quorum.md)
 - [The status ignored expired parts that a pin reads](status-ignores-pinned-parts.md)
 - [A Go `Stream` of a host with an unusual name lost its source](stream-of-non-ascii-host.md)
@@ -463,6 +567,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A trial restore could delete the objects of a running cluster](trial-restore-deletes-production-objects.md)
 - [A trial restore deleted the objects of a cluster that was only down](trial-restore-of-unresponsive-cluster.md)
 - [A truncated object was reported as an outage of the bucket](truncated-object-unreported.md)
+- [A truncated value kept its prefix](truncated-value-is-not-masked.md)
 - [Two late counter points made a gap of days](two-late-points-block-investigations.md)
 - [Two nodes without a route to the bucket failed half of all cold reads](two-nodes-without-a-bucket-fail-cold-reads.md)
 - [Charts and evidence merged counters that differ only in their resource or scope](ui-counter-streams-of-one-process.md)
@@ -472,6 +577,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The web UI repeated rows after a cursor had expired](ui-pages-repeat-rows.md)
 - [Unnoticed corruption and a lost machine lose rows](undetected-corruption-and-lost-node.md)
 - [Copies from before `finalize-upgrade` overwrote the original's objects](unfinalized-copies-overwrite-objects.md)
+- [Unlisted objects stayed for ever on a shared prefix](unlisted-objects-on-shared-prefix.md)
 - [An export without a snapshot was aborted after 2 minutes](unpinned-export-aborts-after-two-minutes.md)
 - [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
 - [Files that a restarted node had not verified were not reported](unverified-files-not-reported.md)
@@ -479,8 +585,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Replicas converted the state of 0.2.0 differently](upgrade-changes-pinned-coverage.md)
 - [The upgrade from 0.3.0 deleted reports without a grace period](upgrade-deletes-reports.md)
 - [The upgrade from 0.2.0 made a lagging source idle](upgrade-forgets-lagging-source.md)
+- [`usage` omitted logs that were still readable](usage-precedes-expiry.md)
+- [Lines of a values file silently matched nothing](values-file-lines-are-not-erased.md)
+- [The webhook opened incidents for heartbeats and for other tenants](webhook-opens-incident-for-heartbeat.md)
 - [Hosts stayed silent after both of their gateways began to declare watermarks](windows-balanced-gateways-and-late-gaps.md)
 - [A window was complete while its errors waited in a Collector's queue](windows-collector-queue-behind-429.md)
 - [The heartbeats of idle agents chained separate refusals](windows-idle-agents-chain-refusals.md)
 - [The series of rules hid whether a target had ended](windows-prometheus-cases.md)
+- [A write before `admin restore` hid or doubled restored state](write-before-restore-hides-restored-state.md)
 - [Wrong clocks at `admin init` deleted all data, or stopped retention](wrong-clocks-at-creation.md)
