@@ -284,3 +284,23 @@ func TestDownloadReadsAManifestOnceEvenIfNoCacheHoldsIt(t *testing.T) {
 	}
 	c.verifyStoredReads()
 }
+
+func TestManifestWithoutNeededCellsIsNotReadAgain(t *testing.T) {
+	c := newClusterWithUploads(t, 3)
+	c.ingestInOrder(15) // No manifest has these rows.
+	c.flushAndMerge()
+	c.deleteAllRollups()
+	store := c.stores[0]
+	downloadAll := func() (downloadedBytes float64) {
+		pass := &download{
+			downloader: &downloader{replicaSet: store.replicaSet, manifests: cache.New[string, *uploadedManifest](1)},
+			cells:      demand{times: segment.TimeSet{model.AllTime}},
+		}
+		previousBytes := testutil.ToFloat64(store.metrics.downloadedBytes)
+		c.requireSuccess(pass.fillReplicas(t.Context(), store.listCurrentReplicas()))
+		return testutil.ToFloat64(store.metrics.downloadedBytes) - previousBytes
+	}
+	if sizes := []float64{downloadAll(), downloadAll(), downloadAll()}; sizes[0] == 0 || sizes[2] > 0 {
+		t.Errorf("downloaded_bytes=%v by pass, expected none in the last", sizes)
+	}
+}

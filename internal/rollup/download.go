@@ -59,8 +59,9 @@ func (d *download) fillReplicas(ctx context.Context, group []*replica) error {
 	}
 	err := admission.ForEach(ctx, len(group), concurrency, func(ctx context.Context, index int) error {
 		for entryIndex, entry := range entries {
-			if _, exists := entry.Scores[uint16(group[index].partition)]; exists {
-				if err := d.fillReplica(ctx, group[index], loaders[entryIndex]); err != nil {
+			_, isExhausted := group[index].exhaustedManifests.Load(entry.Key)
+			if _, exists := entry.Scores[uint16(group[index].partition)]; exists && !isExhausted {
+				if err := d.fillReplica(ctx, group[index], entry.Key, loaders[entryIndex]); err != nil {
 					return err
 				}
 			}
@@ -95,8 +96,8 @@ func (d *download) listNeededCells(r *replica) (needed []gapLayer) {
 	return needed
 }
 
-// fillReplica gives r the needed cells that a manifest has, and that no later epoch has changed.
-func (d *download) fillReplica(ctx context.Context, r *replica, loadManifest manifestLoader) error {
+// fillReplica gives r the needed cells that the manifest with key has, and that no later epoch has changed.
+func (d *download) fillReplica(ctx context.Context, r *replica, key string, loadManifest manifestLoader) error {
 	needed := d.listNeededCells(r)
 	if len(needed) == 0 {
 		return nil
@@ -119,12 +120,21 @@ func (d *download) fillReplica(ctx context.Context, r *replica, loadManifest man
 	}
 	result := &downloadedCells{source: state, references: d.directory.OpenReferences()}
 	defer result.references.Close()
-	for _, gap := range needed {
-		gap.Times = gap.Times.Subtract(gap.findLackingCells(state.Gaps, &source.Floors, gap.layer)).
+	findAvailableTimes := func(gap gapLayer) segment.TimeSet {
+		return gap.Times.Subtract(gap.findLackingCells(state.Gaps, &source.Floors, gap.layer)).
 			Subtract(gap.alignTimes(later.getTimes(gap.Tenant)))
+	}
+	for _, gap := range needed {
+		gap.Times = findAvailableTimes(gap)
 		result.cells = result.cells.Add(gap.Region)
 	}
 	if len(result.cells) == 0 {
+		for gap := range d.iteratePartitionGaps(r.getNewestView().gaps) {
+			if len(findAvailableTimes(gap)) > 0 {
+				return nil
+			}
+		}
+		r.exhaustedManifests.Store(key, true)
 		return nil
 	}
 	for _, file := range state.Files {

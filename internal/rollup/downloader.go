@@ -101,6 +101,7 @@ func (b *rebuilder) downloadInBackground(ctx context.Context) (err error) {
 		r.downloadState.CompareAndSwap(downloadRunning, downloadDeferred)
 		if err == nil && !pass.isLeftToPeer[r.partition] {
 			r.downloadState.CompareAndSwap(downloadDeferred, downloadFinished)
+			r.exhaustedManifests.Clear()
 		}
 	}
 	return err

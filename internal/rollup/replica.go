@@ -70,7 +70,9 @@ type replica struct {
 	// attachedEpoch is that of the last attachment. Another replica knows the changes before it more exactly.
 	attachedEpoch atomic.Uint64
 	downloadState atomic.Int32
-	unchecked     atomic.Pointer[uncheckedTimes] // Written under mutex.
+	// exhaustedManifests has the keys of the uploaded manifests that have no cell of any of its gaps.
+	exhaustedManifests sync.Map
+	unchecked          atomic.Pointer[uncheckedTimes] // Written under mutex.
 
 	mutex      sync.Mutex
 	position   *position
@@ -203,6 +205,7 @@ func (r *replica) addGapsLocked(gaps ...*segment.Region) {
 	newest := r.getNewestLocked()
 	newest.gaps = newest.gaps.AddSuperset(gaps...)
 	if slices.ContainsFunc(gaps, func(gap *segment.Region) bool { return gap.Service == segment.AllServices }) {
+		r.exhaustedManifests.Clear()
 		r.downloadState.Store(downloadPending)
 	}
 	if r.placeholder != nil {

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** `fillReplicas` looped over partitions outside and manifests inside, and relied on a cache that the manifests exceeded.
 
 **Fix.** A pass loads each manifest at most once, and keeps the states of its own partitions. Swapping the loops was rejected: in a large
-cluster a manifest has only one or two of a node's partitions, so their downloads would no longer overlap. A read that waits for
-a download still makes a pass of its own.
+cluster a manifest has only one or two of a node's partitions, so their downloads would no longer overlap. That alone left 551 MiB,
+because each waiting read makes a pass. So a replica also remembers the manifests that have no cell of its gaps.
 
-**Test.** `TestDownloadReadsAManifestOnceEvenIfNoCacheHoldsIt`.
+**Test.** `TestDownloadReadsAManifestOnceEvenIfNoCacheHoldsIt`, `TestManifestWithoutNeededCellsIsNotReadAgain`.
