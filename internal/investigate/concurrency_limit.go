@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,12 +13,23 @@ import (
 
 const (
 	// During overload, a limit falls by one for each targetLatency of an analysis, and rises by one for each faster
-	// analysis. It therefore settles where half of them take targetLatency.
-	targetLatency    = 2 * time.Second
-	minAnalysisLimit = 2
-	// limitQueueTimeout is the longest wait for a limit. After one such wait, the queue is no longer than the limit.
+	// analysis. It therefore settles where half of them take targetLatency. Without overload, slow ones raise it too.
+	targetLatency                          = 2 * time.Second
+	minAnalysisLimit, initialAnalysisLimit = 2, 12
+	// limitLifetime is how long a limit outlasts its last analysis, so that it applies to the next burst.
+	limitLifetime = 5 * time.Minute
+	// limitQueueTimeout is the longest wait for a limit. For that long after a refusal, the queue is no longer than
+	// the limit.
 	limitQueueTimeout = 10 * time.Second
+	// preemptionDelay is the time in overload after which the youngest analyses above the limit are canceled, so that
+	// the oldest finish before analysisTimeout.
+	preemptionDelay = 20 * time.Second
+	// The Retry-After of a refusal rises by 1 s for each refusalsPerRetrySecond recent ones.
+	refusalsPerRetrySecond = 25
 )
+
+var errPreempted = model.Errorf(model.CodeRateLimited,
+	"investigations have overloaded the cluster for duration=%s, so this one has yielded to older ones", preemptionDelay)
 
 // analysisKind selects a limit. A fleet-wide analysis costs as much as dozens of others, which must not wait for it.
 type analysisKind struct {
@@ -26,115 +38,155 @@ type analysisKind struct {
 }
 
 // concurrencyLimits adapts the number of analyses that a node coordinates to what an overloaded cluster finishes in
-// targetLatency. Requests that arrive at once start before any is slow, so a burst is not limited.
+// targetLatency. A limit applies at all times, because isOverloaded follows a burst only after seconds.
 type concurrencyLimits struct {
 	isOverloaded func() bool
 
 	mutex sync.Mutex
-	kinds map[analysisKind]*concurrencyLimit // Only those that have analyses.
+	kinds map[analysisKind]*concurrencyLimit // Those that have had analyses within limitLifetime.
 }
 
 type concurrencyLimit struct {
-	runningCount int
-	limit        int             // Zero until an analysis is slow during overload.
-	waiters      []chan struct{} // In arrival order. Closing one starts its analysis.
-	hasTimedOut  bool            // A waiter has reached limitQueueTimeout during this overload.
+	limit            int
+	running, waiting []*analysisTurn // The oldest first.
+	successCount     int
+	finishedAt       time.Time // Of the last analysis.
+	refusedAt        time.Time // Of the last refusal.
+	refusalCount     int       // It halves after each limitQueueTimeout.
+	refusalsHalvedAt time.Time
+}
+
+// analysisTurn is the position of one analysis in a concurrencyLimit.
+type analysisTurn struct {
+	granted             chan struct{}
+	initialSuccessCount int // concurrencyLimit.successCount at its arrival.
 }
 
 // startAnalysis waits for the limit of kind, and counts an analysis until finish, which gets its error. It returns
-// CodeRateLimited if the wait is too long.
-func (c *concurrencyLimits) startAnalysis(ctx context.Context, kind analysisKind) (finish func(error), err error) {
-	state, err := c.acquireTurn(ctx, kind)
+// CodeRateLimited if the wait is too long. The analysis must run under the returned context, which errPreempted ends.
+func (c *concurrencyLimits) startAnalysis(
+	ctx context.Context, kind analysisKind,
+) (_ context.Context, finish func(error), err error) {
+	turn := &analysisTurn{granted: make(chan struct{})}
+	state, err := c.acquireTurn(ctx, kind, turn)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var timer *time.Timer
-	isSlow, isFinished := false, false
+	var overloadDuration time.Duration
+	isSlow := false
 	timer = time.AfterFunc(targetLatency, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if isSlow = true; !isFinished {
-			c.reduceLimitLocked(state)
-			c.grantLocked(state)
-			timer.Reset(targetLatency)
+		index := slices.Index(state.running, turn)
+		if isSlow = true; index < 0 {
+			return
 		}
+		if c.isOverloaded() {
+			state.reduceLimit()
+			if overloadDuration += targetLatency; overloadDuration >= preemptionDelay && index >= state.limit {
+				cancel(errPreempted)
+			}
+		} else {
+			state.raiseLimit()
+			state.grantTurns()
+		}
+		timer.Reset(targetLatency)
 	})
-	return func(err error) {
+	return ctx, func(err error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		timer.Stop()
-		if isFinished = true; model.HasCode(err, model.CodeRateLimited) {
-			c.reduceLimitLocked(state)
-		} else if err == nil && !isSlow && state.limit > 0 {
-			state.limit = min(state.limit+1, maxRunningCount)
+		cancel(nil)
+		if err == nil {
+			if state.successCount++; !isSlow {
+				state.raiseLimit()
+			}
+		} else if model.HasCode(err, model.CodeRateLimited) && c.isOverloaded() {
+			state.reduceLimit()
 		}
-		state.runningCount--
-		if c.grantLocked(state); state.runningCount == 0 {
-			delete(c.kinds, kind)
-		}
+		state.running = slices.DeleteFunc(state.running, func(other *analysisTurn) bool { return other == turn })
+		state.finishedAt = time.Now()
+		state.grantTurns()
 	}, nil
 }
 
-func (c *concurrencyLimits) acquireTurn(ctx context.Context, kind analysisKind) (*concurrencyLimit, error) {
-	granted := make(chan struct{})
-	state, timeout := c.enqueueWaiter(kind, granted)
+func (c *concurrencyLimits) acquireTurn(
+	ctx context.Context, kind analysisKind, turn *analysisTurn,
+) (*concurrencyLimit, error) {
+	state, timeout := c.enqueueTurn(kind, turn)
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_ = admission.WaitForClose(waitContext, granted) // The queue tells the outcome, also of a grant beside the timeout.
+	// The queue tells the outcome, also of a grant beside the timeout.
+	_ = admission.WaitForClose(waitContext, turn.granted)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := slices.Index(state.waiters, granted)
+	index := slices.Index(state.waiting, turn)
 	if index < 0 {
 		return state, nil
 	}
-	if state.waiters = slices.Delete(state.waiters, index, index+1); ctx.Err() != nil {
+	if state.waiting = slices.Delete(state.waiting, index, index+1); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	state.hasTimedOut = true
-	return nil, model.Errorf(model.CodeRateLimited,
-		"investigations overload the cluster's processors, so this node runs at most limit=%d with tenant=%q and is_fleet_wide=%t",
-		state.limit, kind.tenant, kind.isFleetWide)
+	// The rest of a burst starts if, at the rate of this wait, all running analyses finish before preemptionDelay.
+	if 4*len(state.running) < 7*(state.successCount-turn.initialSuccessCount) {
+		state.running = append(state.running, turn)
+		return state, nil
+	}
+	return nil, state.refuseAnalysis(kind)
 }
 
-// enqueueWaiter returns the limit of kind, and how long to wait for the close of granted.
-func (c *concurrencyLimits) enqueueWaiter(kind analysisKind, granted chan struct{}) (*concurrencyLimit, time.Duration) {
+// enqueueTurn returns the limit of kind, and how long to wait for the close of turn.granted.
+func (c *concurrencyLimits) enqueueTurn(kind analysisKind, turn *analysisTurn) (*concurrencyLimit, time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.kinds == nil {
 		c.kinds = map[analysisKind]*concurrencyLimit{}
 	}
+	maps.DeleteFunc(c.kinds, func(_ analysisKind, state *concurrencyLimit) bool {
+		return len(state.running) == 0 && time.Since(state.finishedAt) > limitLifetime
+	})
 	if c.kinds[kind] == nil {
-		c.kinds[kind] = &concurrencyLimit{}
+		c.kinds[kind] = &concurrencyLimit{limit: initialAnalysisLimit}
 	}
 	state := c.kinds[kind]
-	state.waiters = append(state.waiters, granted)
-	if c.grantLocked(state); state.hasTimedOut && len(state.waiters) > state.limit {
+	state.waiting, turn.initialSuccessCount = append(state.waiting, turn), state.successCount
+	if state.grantTurns(); time.Since(state.refusedAt) < limitQueueTimeout && len(state.waiting) > state.limit {
 		return state, 0
 	}
 	return state, limitQueueTimeout
 }
 
-func (c *concurrencyLimits) grantLocked(state *concurrencyLimit) {
-	for len(state.waiters) > 0 {
-		if state.limit > 0 && state.runningCount >= state.limit {
-			if c.isOverloaded() {
-				return
-			}
-			state.hasTimedOut = false
-		}
-		close(state.waiters[0])
-		state.waiters, state.runningCount = state.waiters[1:], state.runningCount+1
+func (l *concurrencyLimit) grantTurns() {
+	for len(l.waiting) > 0 && len(l.running) < l.limit {
+		close(l.waiting[0].granted)
+		l.waiting, l.running = l.waiting[1:], append(l.running, l.waiting[0])
 	}
 }
 
-func (c *concurrencyLimits) reduceLimitLocked(state *concurrencyLimit) {
-	if !c.isOverloaded() {
-		return
+// raiseLimit does nothing while under half of the limit is in use, which says nothing about the capacity.
+func (l *concurrencyLimit) raiseLimit() {
+	if 2*len(l.running) >= l.limit {
+		l.limit++
 	}
-	if state.limit == 0 || state.limit > state.runningCount {
-		state.limit = state.runningCount
+}
+
+func (l *concurrencyLimit) reduceLimit() {
+	l.limit = max(min(l.limit, len(l.running))-1, minAnalysisLimit)
+}
+
+// refuseAnalysis returns a refusal whose Retry-After grows with the rate of refusals, which take processors too.
+func (l *concurrencyLimit) refuseAnalysis(kind analysisKind) error {
+	if time.Since(l.refusalsHalvedAt) > limitQueueTimeout {
+		halvingCount := time.Since(l.refusalsHalvedAt) / limitQueueTimeout
+		l.refusalCount, l.refusalsHalvedAt = l.refusalCount>>halvingCount, time.Now()
 	}
-	state.limit = max(state.limit-1, minAnalysisLimit)
+	l.refusalCount, l.refusedAt = l.refusalCount+1, time.Now()
+	refusal := model.AsError(model.Errorf(model.CodeRateLimited, "investigations overload the cluster's processors, so "+
+		"this node runs at most limit=%d with tenant=%q and is_fleet_wide=%t", l.limit, kind.tenant, kind.isFleetWide))
+	refusal.RetryAfter = min(time.Duration(1+l.refusalCount/refusalsPerRetrySecond)*time.Second, limitQueueTimeout)
+	return refusal
 }

@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -42,16 +43,22 @@ func (c *simulatedCluster) startRequest(t *testing.T, kind analysisKind, bucketD
 	const sliceDuration = 10 * time.Millisecond
 	c.requests.Go(func() {
 		startTime, durations := time.Now(), c.refusalDelays
-		if finish, err := c.limits.startAnalysis(t.Context(), kind); err == nil {
-			time.Sleep(bucketDelay)
-			c.addRunning(1)
-			for range cpuTime / sliceDuration {
-				c.processor <- struct{}{}
-				time.Sleep(sliceDuration)
-				<-c.processor
-			}
-			finish(nil)
-			c.addRunning(-1)
+		ctx, finish, err := c.limits.startAnalysis(t.Context(), kind)
+		if err == nil {
+			_, err = runWithDeadline(ctx, startTime, c.limits.isOverloaded, func(ctx context.Context) (*struct{}, error) {
+				time.Sleep(bucketDelay)
+				c.addRunning(1)
+				defer c.addRunning(-1)
+				for remaining := cpuTime; remaining > 0 && ctx.Err() == nil; remaining -= sliceDuration {
+					c.processor <- struct{}{}
+					time.Sleep(sliceDuration)
+					<-c.processor
+				}
+				return nil, ctx.Err()
+			})
+			finish(err)
+		}
+		if err == nil {
 			durations = c.latencies
 		} else if !model.HasCode(err, model.CodeRateLimited) {
 			t.Errorf("error=%v, expected a refusal", err)
@@ -86,8 +93,10 @@ func TestOverloadRefusesOnlyTheExcessOfTheExpensiveKind(t *testing.T) {
 		if delays := cluster.refusalDelays[fleetWide]; len(delays) == 0 || getMedianDuration(delays) > 0 {
 			t.Errorf("refusal_delays=%v, expected mostly immediate refusals", delays)
 		}
-		if len(cluster.limits.kinds) > 0 {
-			t.Errorf("kinds=%v after the last analysis", cluster.limits.kinds)
+		time.Sleep(limitLifetime + time.Second)
+		cluster.startRequest(t, analysisKind{tenant: "other"}, 0, 0)
+		if cluster.requests.Wait(); len(cluster.limits.kinds) != 1 {
+			t.Errorf("kinds=%v, expected only that of the last analysis", cluster.limits.kinds)
 		}
 	})
 }
@@ -121,9 +130,58 @@ func TestRefusedInvestigationPinsNoSnapshot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := NewService(ServiceOptions{Engine: &Engine{}}) // Without Snapshots, a pin would panic.
 		service.limits.isOverloaded = func() bool { return true }
-		service.limits.kinds = map[analysisKind]*concurrencyLimit{{"tenant", true}: {runningCount: 1, limit: 1}}
+		service.limits.kinds = map[analysisKind]*concurrencyLimit{{"tenant", true}: {running: []*analysisTurn{{}}, limit: 1}}
 		if _, err := service.Investigate(t.Context(), "tenant", Request{}); !model.HasCode(err, model.CodeRateLimited) {
 			t.Errorf("error=%v, expected a refusal", err)
+		}
+	})
+}
+
+// Each burst needs ten times the processor time of analysisTimeout.
+func TestBurstsFarAboveTheCapacityStillFinishAnalyses(t *testing.T) {
+	for _, hasHighLimit := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const requestCount, cpuTime = 200, 1500 * time.Millisecond
+			cluster, kind := newSimulatedCluster(), analysisKind{tenant: "tenant"}
+			if hasHighLimit {
+				cluster.limits.kinds = map[analysisKind]*concurrencyLimit{kind: {limit: requestCount, finishedAt: time.Now()}}
+			}
+			for burstIndex := range 3 {
+				startTime := time.Now()
+				for range requestCount {
+					cluster.startRequest(t, kind, 0, cpuTime)
+				}
+				cluster.requests.Wait()
+				answerCount, elapsed := len(cluster.latencies[kind]), time.Since(startTime)
+				expectedCount := int(elapsed * 3 / 4 / cpuTime)
+				if hasHighLimit && burstIndex == 0 {
+					expectedCount = minAnalysisLimit
+				}
+				if answerCount < expectedCount || elapsed > requestTimeout {
+					t.Errorf("has_high_limit=%t burst_index=%d: answer_count=%d in elapsed=%s, expected at least %d",
+						hasHighLimit, burstIndex, answerCount, elapsed, expectedCount)
+				}
+				clear(cluster.latencies)
+				time.Sleep(time.Minute)
+			}
+		})
+	}
+}
+
+func TestRetryAfterFollowsTheRateOfRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var state concurrencyLimit
+		for _, phase := range []struct{ interval, expected time.Duration }{
+			{time.Second, time.Second}, {10 * time.Millisecond, limitQueueTimeout}, {time.Second, time.Second},
+		} {
+			var retryAfter time.Duration
+			for range 500 {
+				time.Sleep(phase.interval)
+				retryAfter = model.AsError(state.refuseAnalysis(analysisKind{})).RetryAfter
+			}
+			if retryAfter != phase.expected {
+				t.Errorf("interval=%s: retry_after=%s, expected %s", phase.interval, retryAfter, phase.expected)
+			}
 		}
 	})
 }

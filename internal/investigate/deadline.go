@@ -10,21 +10,28 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// analysisTimeout bounds an analysis, and the wait for its turn. Together they end before the rollups forget the epoch
-// of a new snapshot, after which a delayed investigation would need rows and delay the others further.
-const analysisTimeout = 30 * time.Second
+const (
+	// analysisTimeout bounds an analysis with the wait for its turn.
+	analysisTimeout = 30 * time.Second
+	// requestTimeout bounds all waits and attempts of a request on all nodes, apart from its wait for coverage. It ends
+	// before the rollups forget the epoch of a new snapshot, after which a delayed investigation would need rows and
+	// delay the others further.
+	requestTimeout = limitQueueTimeout + analysisTimeout
+)
 
-var errAnalysisTimeout = model.Errorf(model.CodeUnavailable,
+// errAnalysisTimeout is CodeRateLimited, which no layer repeats on another node.
+var errAnalysisTimeout = model.Errorf(model.CodeRateLimited,
 	"the analysis exceeded timeout=%s while investigations overload the cluster; a retry reuses the rebuilt rollups", analysisTimeout)
 
-// runWithDeadline cancels analyze once it has run for analysisTimeout and delaysOthers, and then returns no result. So an
-// investigation that always needs longer, or waits for the bucket, can succeed.
+// runWithDeadline cancels analyze once it delaysOthers and has run for analysisTimeout, or requestTimeout has passed
+// since receivedAt, and then returns no result. So an investigation that always needs longer, or waits for the bucket,
+// can succeed.
 func runWithDeadline[Result any](
-	ctx context.Context, delaysOthers func() bool, analyze func(context.Context) (*Result, error),
+	ctx context.Context, receivedAt time.Time, delaysOthers func() bool, analyze func(context.Context) (*Result, error),
 ) (*Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(analysisTimeout, func() {
+	timer := time.AfterFunc(min(analysisTimeout, requestTimeout-time.Since(receivedAt)), func() {
 		for ctx.Err() == nil && !delaysOthers() {
 			_ = admission.Sleep(ctx, time.Second) // The loop checks ctx.
 		}
@@ -45,7 +52,8 @@ func (s *Service) runOverview(
 ) (*Overview, error) {
 	s.overviews.addCount(tenant, 1)
 	defer s.overviews.addCount(tenant, -1)
-	return runWithDeadline(ctx, func() bool { return s.overviews.hasSeveral(tenant) && s.limits.isOverloaded() }, compute)
+	delaysOthers := func() bool { return s.overviews.hasSeveral(tenant) && s.limits.isOverloaded() }
+	return runWithDeadline(ctx, time.Now(), delaysOthers, compute)
 }
 
 // GetOverview is Engine.GetOverview with a deadline.

@@ -18,7 +18,7 @@ func TestDeadlineEndsAnAnalysisOnlyBesideOthers(t *testing.T) {
 			const analysisDuration = 3 * analysisTimeout
 			startTime := time.Now()
 			delaysOthers := func() bool { return time.Since(startTime) >= aloneDuration }
-			result, err := runWithDeadline(t.Context(), delaysOthers, func(ctx context.Context) (*report.Result, error) {
+			result, err := runWithDeadline(t.Context(), startTime, delaysOthers, func(ctx context.Context) (*report.Result, error) {
 				_ = admission.Sleep(ctx, analysisDuration)
 				return new(report.Result), nil // A stage that ignored the cancellation would give a partial result.
 			})
@@ -44,12 +44,25 @@ func TestDeadlineEndsAnOverviewBesideAnotherOfItsTenantDuringOverload(t *testing
 					_, err := service.runOverview(t.Context(), tenant, func(ctx context.Context) (*Overview, error) {
 						return new(Overview), admission.Sleep(ctx, 2*analysisTimeout)
 					})
-					if expectsTimeout := isOverloaded && index == 0; model.HasCode(err, model.CodeUnavailable) != expectsTimeout {
+					if expectsTimeout := isOverloaded && index == 0; model.HasCode(err, model.CodeRateLimited) != expectsTimeout {
 						t.Errorf("is_overloaded=%t index=%d: error=%v, expects_timeout=%t", isOverloaded, index, err, expectsTimeout)
 					}
 				})
 			}
 			requests.Wait()
+		})
+	}
+}
+
+func TestDeadlineCountsEarlierAttempts(t *testing.T) {
+	for age, expected := range map[time.Duration]time.Duration{0: analysisTimeout, 25 * time.Second: 15 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			_, err := runWithDeadline(t.Context(), startTime.Add(-age), func() bool { return true },
+				func(ctx context.Context) (*report.Result, error) { return nil, admission.Sleep(ctx, time.Hour) })
+			if elapsed := time.Since(startTime); elapsed != expected || !model.HasCode(err, model.CodeRateLimited) {
+				t.Errorf("age=%s: error=%v after elapsed=%s, expected a refusal after %s", age, err, elapsed, expected)
+			}
 		})
 	}
 }

@@ -25,9 +25,10 @@ const (
 
 // forwardedRequest is an investigation that a degraded or busy node has received and authorized.
 type forwardedRequest struct {
-	Tenant  string     `cbor:"1,keyasint"`
-	KeyID   auth.KeyID `cbor:"2,keyasint"` // The creator of the pin.
-	Request []byte     `cbor:"3,keyasint"` // JSON, which keeps the digits of times and of numbers in filters.
+	Tenant  string        `cbor:"1,keyasint"`
+	KeyID   auth.KeyID    `cbor:"2,keyasint"`           // The creator of the pin.
+	Request []byte        `cbor:"3,keyasint"`           // JSON, which keeps the digits of times and of numbers in filters.
+	Age     time.Duration `cbor:"4,keyasint,omitempty"` // Since the first node received it.
 }
 
 // forwardedResponse includes the investigation's error, so that an error of the call is always a transport failure.
@@ -38,12 +39,13 @@ type forwardedResponse struct {
 
 // Investigate runs an investigation, stores it durably, and returns the JSON of its Result.
 func (s *Service) Investigate(ctx context.Context, tenant string, request Request) (json.RawMessage, error) {
+	receivedAt := time.Now()
 	if s.chooseCoordinator == nil {
-		return s.coordinateInvestigation(ctx, tenant, request)
+		return s.coordinateInvestigation(ctx, tenant, request, receivedAt)
 	}
 	// A forwarded request that waits for coverage would repeat its wait after a failure.
 	if idleNode := s.chooseIdleNode(); idleNode.ID != 0 && request.MaxWait == "" {
-		result, err := s.callCoordinator(ctx, idleNode, tenant, request)
+		result, err := s.callCoordinator(ctx, idleNode, tenant, request, receivedAt)
 		if !model.HasCode(err, model.CodeUnavailable) || query.IsUnreadable(err) || ctx.Err() != nil {
 			return result, err
 		}
@@ -59,31 +61,32 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 				}
 			}
 		}()
-		result, err := s.coordinateInvestigation(localContext, tenant, request)
+		result, err := s.coordinateInvestigation(localContext, tenant, request, receivedAt)
 		if err == nil || localContext.Err() == nil || ctx.Err() != nil {
 			return result, err
 		}
 	}
 	if coordinator := s.chooseCoordinator(); coordinator.ID != 0 {
-		if result, err := s.callCoordinator(ctx, coordinator, tenant, request); !errors.Is(err, errCallFailed) {
+		result, err := s.callCoordinator(ctx, coordinator, tenant, request, receivedAt)
+		if !errors.Is(err, errCallFailed) {
 			return result, err
 		}
 	}
-	return s.coordinateInvestigation(ctx, tenant, request)
+	return s.coordinateInvestigation(ctx, tenant, request, receivedAt)
 }
 
 var errCallFailed = model.Errorf(model.CodeUnavailable, "the call of another coordinator has failed")
 
 // callCoordinator runs the investigation on coordinator. It returns errCallFailed if that node is unreachable.
 func (s *Service) callCoordinator(
-	ctx context.Context, coordinator model.Peer, tenant string, request Request,
+	ctx context.Context, coordinator model.Peer, tenant string, request Request, receivedAt time.Time,
 ) (json.RawMessage, error) {
 	encodedRequest, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
-	response, err := rpc.Invoke[forwardedRequest, forwardedResponse](
-		ctx, s.Transport, coordinator, rpc.Bulk, forwardMethod, forwardedRequest{tenant, auth.GetKeyID(ctx), encodedRequest})
+	response, err := rpc.Invoke[forwardedRequest, forwardedResponse](ctx, s.Transport, coordinator, rpc.Bulk,
+		forwardMethod, forwardedRequest{tenant, auth.GetKeyID(ctx), encodedRequest, time.Since(receivedAt)})
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return nil, err
@@ -105,7 +108,7 @@ func (s *Service) handleForwardedRequest(ctx context.Context, forwarded forwarde
 	}
 	statistics := &dispatch.Statistics{}
 	ctx = dispatch.WithStatistics(auth.WithKeyID(ctx, forwarded.KeyID), statistics)
-	result, err := s.coordinateInvestigation(ctx, forwarded.Tenant, request)
+	result, err := s.coordinateInvestigation(ctx, forwarded.Tenant, request, time.Now().Add(-forwarded.Age))
 	if err != nil {
 		return forwardedResponse{Error: model.AsError(err)}, nil
 	}

@@ -103,7 +103,7 @@ func NewService(options ServiceOptions) *Service {
 
 // coordinateInvestigation is Investigate on this node.
 func (s *Service) coordinateInvestigation(
-	ctx context.Context, tenant string, request Request,
+	ctx context.Context, tenant string, request Request, receivedAt time.Time,
 ) (encodedMessage json.RawMessage, err error) {
 	if err := validateRequest(&request); err != nil {
 		return nil, err
@@ -119,9 +119,10 @@ func (s *Service) coordinateInvestigation(
 		waitContext, cancel := context.WithTimeout(ctx, min(maxWait, maxWaitLimit))
 		defer cancel()
 		s.waitForCoverage(waitContext, tenant, request)
+		receivedAt = time.Now()
 	}
 	// The limit precedes the pin, so that a refusal costs no commit, and a wait does not age the snapshot.
-	finish, err := s.limits.startAnalysis(ctx, analysisKind{tenant, request.Service == ""})
+	analysisContext, finish, err := s.limits.startAnalysis(ctx, analysisKind{tenant, request.Service == ""})
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +142,7 @@ func (s *Service) coordinateInvestigation(
 	}()
 	defer admission.RecoverPanic(&err)
 	startTime := time.Now()
-	result, err := s.analyzeInTurn(ctx, snapshot, request)
+	result, err := s.analyzeInTurn(analysisContext, snapshot, request, receivedAt)
 	if err != nil {
 		return nil, err
 	}
@@ -152,13 +153,15 @@ func (s *Service) coordinateInvestigation(
 	return encodedMessage, err
 }
 
-func (s *Service) analyzeInTurn(ctx context.Context, snapshot catalog.Snapshot, request Request) (*report.Result, error) {
-	if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
-		return nil, err
-	}
-	defer s.active.Release(snapshot.Tenant, 1)
+func (s *Service) analyzeInTurn(
+	ctx context.Context, snapshot catalog.Snapshot, request Request, receivedAt time.Time,
+) (*report.Result, error) {
 	delaysOthers := func() bool { return s.active.GetHeldWeight(snapshot.Tenant) > 1 && s.limits.isOverloaded() }
-	return runWithDeadline(ctx, delaysOthers, func(ctx context.Context) (*report.Result, error) {
+	return runWithDeadline(ctx, receivedAt, delaysOthers, func(ctx context.Context) (*report.Result, error) {
+		if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
+			return nil, err
+		}
+		defer s.active.Release(snapshot.Tenant, 1)
 		return s.Analyze(ctx, snapshot, request)
 	})
 }

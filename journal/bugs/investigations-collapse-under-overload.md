@@ -1,0 +1,23 @@
+# More requests for investigations gave fewer answers
+
+Status: fixed
+
+**Found by** an independent model tester.
+
+**Symptom.** With a zone cut off and ingest on the remaining processors, three times the load cut the right answers from 2 a second to 0.1.
+Attempts lasted up to 71 s.
+
+**Cause.** The limit on analyses started only after one had taken 2 s during a reported backlog, and was deleted whenever none ran. So each
+burst started about 170 analyses, which shared the processors and were canceled together at 30 s. That timeout was a 503, which
+`Investigate` repeated on another node with a new deadline.
+
+**Fix.** A limit applies at all times, starts at 12, and outlasts its load by 5 minutes. If it is too high for a sudden loss of capacity,
+the youngest analyses are refused after 20 s of overload. A timeout is a 429, and counts from the request's arrival at the first node.
+`Retry-After` rises with the rate of refusals.
+
+A plain queue of 10 s would refuse the rest of a burst that the cluster finishes in 20 s. So a waiter starts at its timeout if the rate
+during its wait suffices. The first attempt let that recur under a lasting overload, and raised the simulated median from under 6 s to 11 s.
+
+Cost: analyses that start together and would all finish between 20 and 30 s are refused, except for two on each node.
+
+**Test.** `TestBurstsFarAboveTheCapacityStillFinishAnalyses`, `TestDeadlineCountsEarlierAttempts`, `TestRetryAfterFollowsTheRateOfRefusals`.
