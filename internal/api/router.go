@@ -63,6 +63,7 @@ type Router struct {
 	crossOrigin    *http.CrossOriginProtection
 	durations      *prometheus.HistogramVec
 	failures       *prometheus.CounterVec
+	overdueReads   *admission.Semaphore
 	readKind       catalog.ReadKind
 	hasAuditedText bool
 }
@@ -72,6 +73,7 @@ func NewRouter(options Options) *Router {
 	factory := promauto.With(options.Registerer)
 	router := &Router{
 		options: options, mux: http.NewServeMux(), crossOrigin: http.NewCrossOriginProtection(),
+		overdueReads: newOverdueReads(),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "epochstore_http_request_duration_seconds", Help: "Duration of HTTP requests.",
 		}, []string{"route"}),
@@ -176,7 +178,12 @@ func (r *Router) serveAuthorized(
 		}
 	}
 	response := &progressWriter{ResponseWriter: writer, ctx: ctx}
-	err := handler(response, request)
+	var err error
+	if class == admission.Read && scope == ScopeRead {
+		err = serveWithDeadline(response, request, admittedRequest, r.overdueReads, handler)
+	} else {
+		err = handler(response, request)
+	}
 	if response.isTruncated {
 		panic(http.ErrAbortHandler) // The client must not take the partial response for a whole one.
 	}

@@ -36,6 +36,9 @@ const (
 // maxQueueDelay is the wait of a tenant's requests above which its new ones are refused.
 const maxQueueDelay = 5 * time.Second
 
+// queueTimeout bounds the wait of a request that arrived in a burst, before maxQueueDelay applied.
+const queueTimeout = 30 * time.Second
+
 const (
 	// minTenantCount is the number of tenants that it takes to hold all shared slots.
 	minTenantCount = 4
@@ -85,7 +88,7 @@ func NewEngine(source *query.Engine, options Options) *Engine {
 			EnableAtModifier:         true, EnableNegativeOffset: true, UseStartTimestamps: true,
 		}),
 		slots: admission.NewSemaphore(admission.SemaphoreOptions{
-			QueueLimits:    admission.QueueLimits{Resource: "PromQL", MaxStandingDelay: maxQueueDelay},
+			QueueLimits:    admission.QueueLimits{Resource: "PromQL", MaxStandingDelay: maxQueueDelay, Timeout: queueTimeout},
 			Capacity:       minTenantCount * tenantSlotCount,
 			GetTenantLimit: func(string) int64 { return tenantSlotCount },
 		}),
