@@ -107,6 +107,7 @@ func (s *Service) Run(ctx context.Context) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	defer s.cancel()
+	watchers.Go(func() { s.refreshIndexes(ctx) })
 	for _, tenant := range listDistinct(s.options.Config.Rules.AnomalyTenants) {
 		watchers.Go(func() { s.watchAnomalies(ctx, tenant) })
 	}

@@ -31,7 +31,8 @@ const (
 type index struct {
 	LastID        int
 	ActiveIDs     []int
-	EvictionCount int // While it stays the same, so does every incident that is not active.
+	EvictionCount int   // While it stays the same, so does every incident that is not active.
+	ChangedAt     int64 `json:",omitempty"` // Unix nanoseconds, if the record only repeats an earlier one.
 }
 
 // version is a tenant's incidents after one commit. It is immutable.
@@ -44,8 +45,9 @@ type version struct {
 // transaction is the next version while operations build it.
 type transaction struct {
 	version
-	now       time.Time
-	isChanged map[int]bool
+	now         time.Time
+	isChanged   map[int]bool
+	isRefreshed bool // See refreshIndex.
 }
 
 // edit returns a copy of current that the commit stores.
@@ -175,16 +177,22 @@ func (s *tenantStore) applyBatch(batch []*operation, base *version, needsValidat
 	for _, queued := range batch {
 		queued.err = queued.apply(ctx, t)
 	}
-	if len(t.isChanged) == 0 {
+	if len(t.isChanged) == 0 && !t.isRefreshed {
 		return base, nil
 	}
-	attachments := map[string][]byte{}
+	stored := map[int]*state{}
 	for id := range t.isChanged {
-		if attachments[formatRecordName(id)], err = json.Marshal(t.active[id]); err != nil {
+		stored[id], t.ChangedAt = t.active[id], 0
+	}
+	if t.evictIncidents(); t.isRefreshed {
+		maps.Copy(stored, t.active)
+	}
+	attachments := map[string][]byte{}
+	for id, current := range stored {
+		if attachments[formatRecordName(id)], err = json.Marshal(current); err != nil {
 			return nil, err
 		}
 	}
-	t.evictIncidents()
 	body, _ := json.Marshal(t.index) // It has only integers.
 	t.cursor, err = s.options.Log.Append(ctx, s.getStream(), base.cursor, body, attachments)
 	if err == nil && t.EvictionCount != base.EvictionCount { // Those are read from the newest epoch.

@@ -210,7 +210,7 @@ func (n *node) registerInterfaces(router *api.Router) {
 	otlpapi.Register(router, n.ingest)
 	coverageapi.Register(router.WithReadKind(catalog.ReadCoverage), n.coverage)
 	queryapi.Register(router.WithReadKind(catalog.ReadQuery), n.coverage.GetReadCoverage, n.queries)
-	promapi.Register(router.WithReadKind(catalog.ReadPromQL), n.promQL)
+	promapi.Register(router.WithReadKind(catalog.ReadPromQL), n.promQL, n.ruler.DescribePendingSeries)
 	incidentapi.Register(router, n.incidents)
 	ruleapi.Register(router, n.ruler, n.promQL.GetParser())
 	lokiapi.Register(router.WithReadKind(catalog.ReadLogQL), n.logQL)

@@ -52,6 +52,12 @@ func (c *coordinator) narrowToFirstRows(
 	return result.Times, result.Units, err
 }
 
+func (c *coordinator) isReadFromObject(unit dispatch.Unit) bool {
+	state := c.engine.catalog.State()
+	entry := unit.FindEntry(state)
+	return entry != nil && state.IsReadFromObject(entry)
+}
+
 // findFirstRows examines the units in time order, in batches of growing size, until the rest cannot contribute.
 func (c *coordinator) findFirstRows(
 	ctx context.Context, times model.TimeRange, units []dispatch.Unit, page kernel.Page,
@@ -63,8 +69,13 @@ func (c *coordinator) findFirstRows(
 	ranks := scan.NewFirstRanks(page.Limit)
 	var matchedUnits []dispatch.Unit
 	var matches []scan.BlockMatch
+	isFirstColdUnit := true
 	for batchSize := max(initialBatchSize, len(c.epoch.Cuts)); len(units) > 0; batchSize *= batchGrowthFactor {
 		batch := units[:min(batchSize, len(units))]
+		// Rows on disks can fill the page, which then does not depend on the object store.
+		if coldIndex := slices.IndexFunc(batch, c.isReadFromObject); isFirstColdUnit && coldIndex >= 0 {
+			batch, isFirstColdUnit = batch[:cmp.Or(coldIndex, len(batch))], false
+		}
 		responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindFindFirstTimes, Units: batch,
 			Ranges: []model.TimeRange{times}, Page: page})
 		if err != nil {

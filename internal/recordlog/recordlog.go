@@ -131,8 +131,14 @@ func (s *Store) Sync(ctx context.Context, stream Stream) error {
 }
 
 // ReadLast returns the last record of stream in the newest epoch, or the zero Record if there is none.
-func (s *Store) ReadLast(ctx context.Context, stream Stream) (last Record, err error) {
-	err = s.scan(ctx, stream, query.ScanRequest{Times: model.AllTime, Limit: 1, Descending: true}, func(record Record) {
+func (s *Store) ReadLast(ctx context.Context, stream Stream) (Record, error) {
+	return s.ReadLastSince(ctx, stream, model.AllTime.Start)
+}
+
+// ReadLastSince is ReadLast for the records from minTime on, in Unix nanoseconds.
+func (s *Store) ReadLastSince(ctx context.Context, stream Stream, minTime int64) (last Record, err error) {
+	times := model.TimeRange{Start: minTime, End: model.AllTime.End}
+	err = s.scan(ctx, stream, query.ScanRequest{Times: times, Limit: 1, Descending: true}, func(record Record) {
 		last = record
 	})
 	return last, err

@@ -61,7 +61,8 @@ func (e *evaluation) computeState(ctx context.Context, previous *groupState) (_ 
 	ctx, request := admission.Start(ctx, admission.Read, e.group.tenant)
 	defer request.Finish()
 	e.overlay, e.series, e.editedAlerts = promquery.Overlay{}, seriesSet{}, e.group.listEditedAlerts(previous)
-	state := &groupState{Time: e.time.UnixMilli(), IsIncomplete: !e.isCovered, IsDeleted: e.group.isDeleted}
+	state := &groupState{Time: e.time.UnixMilli(), IsDeleted: e.group.isDeleted}
+	state.IsIncomplete = !e.isCovered || e.group.hasExpiredInputs(e.snapshot, e.getQueryTime())
 	previousByKey := previous.indexRules()
 	for index, key := range e.group.listRuleKeys() {
 		startTime, earlier := time.Now(), previousByKey[key]

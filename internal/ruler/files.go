@@ -74,6 +74,9 @@ func (s *Service) getRuleSets() map[string]*ruleSet {
 	for tenant, tenantFiles := range filesByTenant {
 		if sets[tenant] = c.sets[tenant]; sets[tenant] == nil || !slices.Equal(sets[tenant].files, tenantFiles) {
 			sets[tenant] = s.buildStoredRuleSet(tenantFiles)
+			if c.sets[tenant] != nil {
+				sets[tenant].setCreationTimes(c.sets[tenant], s.getTime())
+			}
 		}
 	}
 	c.files, c.sets = files, sets

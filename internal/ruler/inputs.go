@@ -106,6 +106,15 @@ func (w *inputWait) poll(ctx context.Context) (result inputs, delay time.Duratio
 	return result, 0, nil
 }
 
+// hasExpiredInputs reports whether retention can have removed records that a rule of g reads at queryTime.
+func (g *group) hasExpiredInputs(snapshot catalog.Snapshot, queryTime time.Time) bool {
+	return slices.ContainsFunc(g.Rules, func(rule *rulefile.Rule) bool {
+		return slices.ContainsFunc(rule.Selectors, func(selector rulefile.Selector) bool {
+			return snapshot.HasExpired(selector.Signal, queryTime.Add(-selector.Window).UnixNano())
+		})
+	})
+}
+
 // checkResults reports whether the wait for the earlier samples of source is over. Its progress is nil before its start.
 func (w *inputWait) checkResults(result *inputs, source *group, current *progress) (isOver bool) {
 	if current == nil {
@@ -144,7 +153,7 @@ func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfal
 		if entry := &coverages[index]; scope.contains(entry.Signal, entry.Service) {
 			// An instance that has been unaccounted for minutes keeps its alerts, but delays no evaluation.
 			coveredTime = min(coveredTime, entry.CoveredWithoutStops)
-			result.lateOrigins = appendLateOrigins(result.lateOrigins, entry, queryTime)
+			result.lateOrigins = appendLateOrigins(result.lateOrigins, coverages, entry, queryTime)
 		}
 	}
 	return time.Duration(queryTime + 1 - coveredTime) // A query includes its own time.

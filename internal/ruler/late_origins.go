@@ -28,14 +28,19 @@ type lateOrigin struct {
 	stop    model.TimeRange // Contains the time through which it has delivered.
 	// isLagging means that it can deliver later times, and still lack those of later evaluations.
 	isLagging bool
+	// canBeQuiet marks the logs of one unaccounted instance on host that has no other signal.
+	canBeQuiet bool
+	host       string
 	// loss is set for the records that a restore or recovery has lost. They matter while a rule's window reaches loss.End.
 	loss model.TimeRange
 }
 
 func newUnscopedOrigin(name string) lateOrigin { return lateOrigin{name: name, stop: model.AllTime} }
 
-// appendLateOrigins appends the origins of entry that have not delivered through timeNanos.
-func appendLateOrigins(origins []lateOrigin, entry *coverage.Coverage, timeNanos int64) []lateOrigin {
+// appendLateOrigins appends the origins of entry, an element of coverages, that have not delivered through timeNanos.
+func appendLateOrigins(
+	origins []lateOrigin, coverages []coverage.Coverage, entry *coverage.Coverage, timeNanos int64,
+) []lateOrigin {
 	add := func(instances string, firstStop, lastStop int64, isLagging bool) {
 		if firstStop < timeNanos {
 			origins = append(origins, lateOrigin{
@@ -46,7 +51,11 @@ func appendLateOrigins(origins []lateOrigin, entry *coverage.Coverage, timeNanos
 	}
 	addList := func(listed []coverage.SourceProgress, count int, lastStop int64, state coverage.Status) {
 		for _, origin := range listed {
+			index := len(origins)
 			add(origin.Source, origin.Watermark, origin.Watermark, state == coverage.StatusLagging)
+			if index < len(origins) && entry.Signal == model.Logs && state == coverage.StatusUnaccounted {
+				origins[index].host, origins[index].canBeQuiet = origin.Host, hasOnlyLogsStopped(coverages, entry, origin.Source)
+			}
 		}
 		if count > len(listed) && len(listed) > 0 {
 			add(fmt.Sprintf("further %s instances", state), listed[len(listed)-1].Watermark, lastStop, state == coverage.StatusLagging)
@@ -84,6 +93,9 @@ type lateOriginFinder struct {
 	rule    *rulefile.Rule
 	window  inputWindow
 	sources []selectorSources
+	// Of checkQuiet.
+	isQuiet       map[lateOrigin]bool
+	quietDeadline time.Time
 }
 
 // selectorSources is who has sent the series of one selector. All lists are sorted, and empty for logs.
@@ -107,7 +119,7 @@ func (f *lateOriginFinder) holdAlerts(ctx context.Context, unresolved []*alert) 
 		}
 	}
 	for _, current := range alerts {
-		names, firstStop := f.listOrigins(current)
+		names, firstStop := f.listOrigins(ctx, current)
 		if len(names) > 0 && f.window.recorded > 0 {
 			// A recording rule can be incomplete until the next evaluation.
 			current.IncompleteTimes = current.IncompleteTimes.Union(
@@ -148,7 +160,7 @@ func (f *lateOriginFinder) holdCorrectedAlerts(ctx context.Context, alerts []*al
 
 // listOrigins returns the names of the origins whose missing records can affect the condition of current, and the first time
 // that those can lack. They stopped after the start of its first true window and before it became false, or have lagged since.
-func (f *lateOriginFinder) listOrigins(current *alert) (names []string, firstStop int64) {
+func (f *lateOriginFinder) listOrigins(ctx context.Context, current *alert) (names []string, firstStop int64) {
 	scope := f.findScope(current)
 	relevantTimes := model.TimeRange{
 		Start: time.UnixMilli(current.ActiveAt).Add(-f.group.QueryOffset - f.window.raw).UnixNano(),
@@ -160,7 +172,8 @@ func (f *lateOriginFinder) listOrigins(current *alert) (names []string, firstSto
 			continue
 		}
 		if (origin.service == "" || scope.contains(origin.signal, origin.service)) &&
-			(origin.stop.Overlaps(relevantTimes) || origin.isLagging && slices.Contains(current.WaitingFor, origin.name)) {
+			(origin.stop.Overlaps(relevantTimes) || origin.isLagging && slices.Contains(current.WaitingFor, origin.name)) &&
+			!f.checkQuiet(ctx, origin) {
 			names, firstStop = append(names, origin.name), min(firstStop, max(origin.stop.Start, relevantTimes.Start))
 		}
 	}

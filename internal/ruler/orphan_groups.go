@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -38,7 +37,8 @@ func (s *Service) endOrphanGroups(ctx context.Context, tasks *sync.WaitGroup) {
 	for searches := map[string]*orphanSearch{}; admission.Sleep(ctx, orphanSearchInterval) == nil; {
 		tenants := slices.Collect(maps.Keys(s.getRuleSets()))
 		if time.Since(listedAt) > tenantListInterval {
-			tenants, listedAt = append(tenants, s.listTenantsWithRecords()...), time.Now()
+			tenants = append(tenants, s.options.Control.State().ListLocalTenants(catalog.RuleStateTenantPrefix)...)
+			listedAt = time.Now()
 		}
 		for _, tenant := range tenants {
 			if searches[tenant] == nil {
@@ -53,17 +53,6 @@ func (s *Service) endOrphanGroups(ctx context.Context, tasks *sync.WaitGroup) {
 			}
 		}
 	}
-}
-
-func (s *Service) listTenantsWithRecords() (tenants []string) {
-	for _, part := range s.options.Control.State().ListLocalParts() {
-		for _, segment := range part.Segments {
-			if tenant, hasPrefix := strings.CutPrefix(segment.Tenant, catalog.RuleStateTenantPrefix); hasPrefix {
-				tenants = append(tenants, tenant)
-			}
-		}
-	}
-	return tenants
 }
 
 func (s *Service) isOrphanSearcher(tenant string) bool {

@@ -41,6 +41,8 @@ type group struct {
 	tenant    string
 	key       string // A hash of the file and the name.
 	updatedAt time.Time
+	// createdAt, in Unix nanoseconds, precedes its records. It is zero unless this node has seen its creation.
+	createdAt int64
 	// upstreamKeys identifies the other groups whose metrics it reads.
 	upstreamKeys []string
 	// placementKey is equal for groups that are connected through upstreamKeys, so that one node runs them.
@@ -67,6 +69,18 @@ func newRuleSet(files []*parsedFile, defaultInterval time.Duration) *ruleSet {
 	}
 	set.connectGroups()
 	return set
+}
+
+// setCreationTimes takes the set that s replaces. A node that catches up can have missed the creation of a group.
+func (s *ruleSet) setCreationTimes(previous *ruleSet, now time.Time) {
+	const maxCatalogDelay = 10 * time.Second
+	for _, current := range s.groups {
+		if earlier := previous.groupsByKey[current.key]; earlier != nil {
+			current.createdAt = earlier.createdAt
+		} else if now.Sub(current.updatedAt) < maxCatalogDelay {
+			current.createdAt = current.updatedAt.UnixNano()
+		}
+	}
 }
 
 // connectGroups sets upstreamKeys and placementKey.

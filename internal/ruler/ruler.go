@@ -57,11 +57,12 @@ type Options struct {
 
 // Service runs the groups that this node owns. It is safe for concurrent use.
 type Service struct {
-	options   Options
-	sender    *alertSender
-	annotate  Annotator
-	coverages *cache.Cache[coverageKey, []coverage.Coverage]
-	ruleSets  ruleSetCache
+	options    Options
+	sender     *alertSender
+	annotate   Annotator
+	coverages  *cache.Cache[coverageKey, []coverage.Coverage]
+	activities *cache.Cache[activityKey, logActivity]
+	ruleSets   ruleSetCache
 
 	evaluations *prometheus.CounterVec
 
@@ -78,14 +79,15 @@ type tenantRunners struct {
 
 // NewService registers the RPC handler.
 func NewService(options Options) (*Service, error) {
-	const coverageCacheBytes = 8 << 20
+	const coverageCacheBytes, activityCacheBytes = 8 << 20, 4 << 20
 	sender, err := newAlertSender(options.Config, options.Registerer, options.Logger)
 	if err != nil {
 		return nil, err
 	}
 	s := &Service{
 		options: options, sender: sender, tenants: map[string]*tenantRunners{},
-		coverages: cache.New[coverageKey, []coverage.Coverage](coverageCacheBytes),
+		coverages:  cache.New[coverageKey, []coverage.Coverage](coverageCacheBytes),
+		activities: cache.New[activityKey, logActivity](activityCacheBytes),
 		evaluations: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "epochstore_rule_evaluations_total", Help: "Evaluations of rules: complete, incomplete, failed or skipped.",
 		}, []string{"outcome"}),

@@ -51,6 +51,7 @@ type runner struct {
 	// Only run uses the remaining fields.
 	cursor       recordlog.Cursor
 	loadedAt     time.Time // Zero if the record log can have a newer state.
+	hasAppended  bool      // Whether with success or not.
 	failingSince time.Time // Of the queries.
 }
 
@@ -211,7 +212,12 @@ func (r *runner) loadState(ctx context.Context, current *group) error {
 	if err := r.options.Log.Sync(ctx, current.getStream()); err != nil {
 		return err
 	}
-	record, err := r.options.Log.ReadLast(ctx, current.getStream())
+	// A search for the records of a new group would read all cold parts. If it has any from before, Append fails.
+	var minTime int64
+	if !r.hasAppended && !current.isDeleted {
+		minTime = current.createdAt
+	}
+	record, err := r.options.Log.ReadLastSince(ctx, current.getStream(), minTime)
 	if err != nil {
 		return err
 	}
@@ -231,6 +237,7 @@ func (r *runner) loadState(ctx context.Context, current *group) error {
 func (r *runner) commitState(ctx context.Context, current *group, state *groupState, origins []lateOrigin) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
+	r.hasAppended = true
 	if r.cursor, err = r.options.Log.Append(ctx, current.getStream(), r.cursor, wire.Marshal(state), nil); err != nil {
 		return err
 	}

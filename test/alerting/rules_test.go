@@ -3,6 +3,7 @@ package alerting_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"os/exec"
 	"slices"
 	"strings"
@@ -190,10 +191,33 @@ func TestEvaluationWaitsForCoverage(t *testing.T) {
 		}
 		return nil
 	})
+	checkPendingSeries(t, store, late)
 	var origins struct{ Origins []map[string]any }
 	_, err := store.Call(t.Context(), "GET", "/api/v1/origins", nil, &origins)
 	if requireSuccess(t, err); len(origins.Origins) != 2 {
 		t.Errorf("origins=%v, expected only the logs and metrics of the host", origins.Origins)
+	}
+}
+
+// checkPendingSeries stalls the evaluation of samples:count, whose interval is a second, after one of its samples.
+func checkPendingSeries(t *testing.T, store *client.Client, sender *host) {
+	sender.isCutOff.Store(true)
+	time.Sleep(5 * time.Second)
+	var last commonmodel.Vector
+	runQuery(t, store, "timestamp(samples:count)", time.Now(), &last)
+	lastTime := time.UnixMilli(int64(math.Round(float64(last[0].Value) * 1000)))
+	for age, isPending := range map[time.Duration]bool{1200 * time.Millisecond: false, 1800 * time.Millisecond: true} {
+		var body struct {
+			Data     struct{ Result commonmodel.Vector }
+			Warnings []string
+		}
+		_, err := store.Call(t.Context(), "GET", "/prometheus/api/v1/query?query=samples:count&lookback_delta=1500ms&time="+
+			lastTime.Add(age).UTC().Format(time.RFC3339Nano), nil, &body)
+		requireSuccess(t, err)
+		hasWarning := strings.Contains(fmt.Sprint(body.Warnings), "can lack series of samples:count")
+		if hasWarning != isPending || len(body.Data.Result) == 0 != isPending {
+			t.Errorf("age=%s has result=%v and warnings=%v", age, body.Data.Result, body.Warnings)
+		}
 	}
 }
 

@@ -25,9 +25,10 @@ const (
 
 // call is the parameters and the response of one request.
 type call struct {
-	request *http.Request
-	parser  parser.Parser
-	reader  *promquery.Reader
+	request      *http.Request
+	parser       parser.Parser
+	reader       *promquery.Reader
+	checkPending PendingSeriesCheck // Nil if the request names a snapshot.
 	// nowMillis is the default time: the seal of the snapshot if the request names one, so that the result is
 	// repeatable.
 	nowMillis int64

@@ -2,6 +2,7 @@
 package promapi
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -29,14 +30,20 @@ const (
 	defaultMetadataAge = 24 * time.Hour
 )
 
+// PendingSeriesCheck is ruler.Service.DescribePendingSeries.
+type PendingSeriesCheck func(
+	ctx context.Context, reader *promquery.Reader, tenant, text string, queryTime time.Time, lookback time.Duration,
+) (string, error)
+
 type handler struct {
-	router *api.Router
-	engine *promquery.Engine
+	checkPending PendingSeriesCheck
+	router       *api.Router
+	engine       *promquery.Engine
 }
 
-// Register adds the Prometheus query routes to router.
-func Register(router *api.Router, engine *promquery.Engine) {
-	h := &handler{router: router, engine: engine}
+// Register adds the Prometheus query routes to router. checkPending is optional.
+func Register(router *api.Router, engine *promquery.Engine, checkPending PendingSeriesCheck) {
+	h := &handler{router: router, engine: engine, checkPending: checkPending}
 	for path, serve := range map[string]func(*call) error{
 		"query": serveInstantQuery, "query_range": serveRangeQuery, "query_exemplars": serveExemplars,
 		"series": serveSeries,
@@ -72,6 +79,8 @@ func (h *handler) serveCall(writer http.ResponseWriter, request *http.Request, s
 	}
 	if id, _ := api.GetSnapshotID(request, ""); id != "" { // ResolveSnapshot has checked it.
 		c.nowMillis = time.Unix(0, snapshot.Epoch.SealedAt).UnixMilli()
+	} else { // Its result depends on the present.
+		c.checkPending = h.checkPending
 	}
 	ctx, cancel := c.withTimeout(dispatch.WithStatistics(request.Context(), &statistics))
 	defer cancel()
@@ -173,7 +182,14 @@ func (c *call) evaluate(steps promquery.Steps) error {
 	case promql.String:
 		c.body = append(appendString(append(appendTime(append(c.body, '['), typedValue.T), ','), typedValue.V), ']')
 	}
-	c.body = append(c.body, '}')
+	if c.body = append(c.body, '}'); err != nil || c.checkPending == nil {
+		return err
+	}
+	warning, err := c.checkPending(c.request.Context(), c.reader, api.GetTenant(c.request), text,
+		time.UnixMilli(steps.End), lookbackDelta)
+	if warning != "" {
+		c.warnings = append(c.warnings, warning)
+	}
 	return err
 }
 

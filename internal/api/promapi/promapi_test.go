@@ -46,7 +46,7 @@ func newRouter(controller *admission.Controller, blocks ...*block.Block) *api.Ro
 				SealedAt: 140e9, OldestUnflushed: []int64{0},
 			}}, nil
 		}})
-	Register(router, promquery.NewEngine(querytest.NewEngine(blocks), promquery.Options{}))
+	Register(router, promquery.NewEngine(querytest.NewEngine(blocks), promquery.Options{}), nil)
 	return router
 }
 

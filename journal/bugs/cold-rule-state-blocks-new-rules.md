@@ -1,0 +1,16 @@
+# New rule groups did not start while the bucket was down
+
+Status: fixed
+
+Found by an independent model tester.
+
+**Symptom.** If some evaluations were cold, new groups fired nothing until the bucket returned.
+
+**Cause.** The search for the last record of a group without any read every cold part.
+
+**Fix.** A node that has seen a group's creation searches only from that time. If the key has records from before, its first append
+conflicts, and it searches all.
+
+**Limit.** A node that restarts before the group's first evaluation still searches all times.
+
+**Test.** `TestNewIncidentsAndGroupsNeedNoColdRecord` and `TestOnlyAGroupThatIsSeenToBeNewSkipsOlderRecords`.

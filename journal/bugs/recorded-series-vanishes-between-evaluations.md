@@ -1,0 +1,20 @@
+# A recorded series vanished between two evaluations without a warning
+
+Status: fixed
+
+Found by an independent model tester.
+
+**Symptom.** With an interval of 4m30s, instant queries lacked the series for 40 s of each interval.
+
+**Cause.** A sample is stored about 70 s after its time, when the previous one has left the lookback.
+
+**Fix.** The query has a warning. If a group's schedule permits the gap, the selector is counted with the query's lookback and with one that
+reaches the previous evaluation, so the warning appears only when a series is missing. The series itself is still absent. Evaluating earlier
+would give samples that lack data. Repeating the last sample would change `sum_over_time` and `count_over_time`. A longer lookback for
+recorded series near the newest epoch would show it, but needs a lookback for each series in every path of the PromQL engine, and was not
+tried.
+
+**Limit.** A query that names a snapshot has no warning, since that depends on the present. Nor has a selector in a subquery, or a group
+that is more than `max_wait` and a minute behind.
+
+**Test.** `checkPendingSeries` in `TestEvaluationWaitsForCoverage`.
