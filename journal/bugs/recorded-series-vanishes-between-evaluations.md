@@ -1,6 +1,6 @@
 # A recorded series vanished between two evaluations without a warning
 
-Status: fixed
+Status: open
 
 Found by an independent model tester.
 
@@ -8,7 +8,7 @@ Found by an independent model tester.
 
 **Cause.** A sample is stored about 70 s after its time, when the previous one has left the lookback.
 
-**Fix.** The query has a warning. If a group's schedule permits the gap, the selector is counted with the query's lookback and with one that
+**Fix.** Partial. The query has a warning. If a group's schedule permits the gap, the selector is counted with the query's lookback and with one that
 reaches the previous evaluation, so the warning appears only when a series is missing. The series itself is still absent. Evaluating earlier
 would give samples that lack data. Repeating the last sample would change `sum_over_time` and `count_over_time`. A longer lookback for
 recorded series near the newest epoch would show it, but needs a lookback for each series in every path of the PromQL engine, and was not

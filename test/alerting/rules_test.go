@@ -21,6 +21,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
@@ -215,8 +216,15 @@ func checkPendingSeries(t *testing.T, store *client.Client, sender *host) {
 			lastTime.Add(age).UTC().Format(time.RFC3339Nano), nil, &body)
 		requireSuccess(t, err)
 		hasWarning := strings.Contains(fmt.Sprint(body.Warnings), "can lack series of samples:count")
-		if hasWarning != isPending || len(body.Data.Result) == 0 != isPending {
+		if hasWarning != isPending || len(body.Data.Result) == 0 && !isPending {
 			t.Errorf("age=%s has result=%v and warnings=%v", age, body.Data.Result, body.Warnings)
+		}
+		if isPending {
+			var violation error
+			if len(body.Data.Result) == 0 {
+				violation = fmt.Errorf("the series is absent at age=%s", age)
+			}
+			knownbugtest.ExpectFailure(t, "pending_recorded_series_is_absent", violation)
 		}
 	}
 }
