@@ -57,3 +57,56 @@ func TestWindowLongAfterARecoveryHasItsDoubt(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "lost_nodes_acknowledge_after_recovery", violation)
 }
+
+// A pod of ledger has started on host b, whose backlog has its first records.
+func TestWindowIsIncompleteBesideALaggingSourceOfAnotherService(t *testing.T) {
+	lagging := newDeclaring("b", model.Logs, 0, endOfTests).withDelay(40)
+	cluster := newSenderCluster(t, []sender{
+		newDeclaring("a", model.Logs, 0, endOfTests), lagging.with(func(s *sender) { s.service = "tax" }),
+		lagging.with(func(s *sender) { s.first = 1985 }),
+	})
+	cluster.sealEpoch(getTime(2010))
+	var violation error
+	if coverage := cluster.readCoverage(model.Logs, 1700, 2000); isCovered(coverage) {
+		violation = fmt.Errorf("coverage=%s lacks the records of host b", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "complete_window_ignores_lagging_source", violation)
+}
+
+func TestLateSourceLagsAfterAnEmptyBatch(t *testing.T) {
+	records := newDeclaring("a", model.Logs, 0, 1950).withDelay(45)
+	cluster := newSenderCluster(t, []sender{records, records.with(func(s *sender) { s.first, s.last, s.isHeartbeat = 1960, 1960, true })})
+	cluster.sealEpoch(getTime(2010))
+	var violation error
+	if page := listOrigins(t, cluster.services[0]); page.Counts["lagging"] != 1 {
+		violation = fmt.Errorf("counts=%v, expected one lagging origin", page.Counts)
+	}
+	knownbugtest.ExpectFailure(t, "late_source_is_current_after_empty_batch", violation)
+}
+
+func TestPodThatIsReplacedUnderItsNameEndsInALargeScrape(t *testing.T) {
+	newProcess := func(process string, first, last int) sender {
+		return newRelayed("ledger-0", model.Traces, first, last).with(func(s *sender) { s.process = process })
+	}
+	cluster := newSenderCluster(t, []sender{newProcess("/old", 0, 1900), newProcess("/new", 1920, endOfTests)})
+	cluster.insertFacts(newFact("ledger-0"+"target-1", progress.FactUnlisted, 1905),
+		newFact("target-1", progress.FactScraped, 2190), newFact("ledger-0", progress.FactObserved, 2190))
+	cluster.sealEpoch(getTime(2200))
+	var violation error
+	if coverage := cluster.readCoverage(model.Traces, 1950, 2000); !isCovered(coverage) {
+		violation = fmt.Errorf("coverage=%s waits for the former pod", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "replaced_pod_in_large_scrape_stays_unaccounted", violation)
+}
+
+func TestFactAboutAPodOfAnotherNamespaceEndsNothing(t *testing.T) {
+	stalled := newRelayed("node", model.Traces, 0, 1900).with(func(s *sender) { s.process = "/production/ledger-0" })
+	cluster := newSenderCluster(t, []sender{stalled})
+	cluster.insertFacts(newFact("ledger-0", progress.FactObservedEnded, 1905)) // A fact cannot name its namespace.
+	cluster.sealEpoch(getTime(2200))
+	var violation error
+	if coverage := cluster.readCoverage(model.Traces, 1700, 2000); isCovered(coverage) {
+		violation = fmt.Errorf("coverage=%s lacks the records of the stalled pod", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "facts_ignore_namespace", violation)
+}

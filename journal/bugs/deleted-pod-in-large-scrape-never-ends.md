@@ -12,6 +12,6 @@ Status: fixed
 was deleted during failed scrapes.
 
 The rule for one request stays, because only it tells a pod that was replaced under its own name from a failed scrape. In a large scrape, the former instance of such a
-pod of a StatefulSet is still `unaccounted`. Facts by the pod's UID would end it, at twice the number of facts.
+pod of a StatefulSet is still `unaccounted` (`replaced_pod_in_large_scrape_stays_unaccounted`). Facts by the pod's UID would end it, at twice the number of facts.
 
 **Test.** The cases with an unlisted pod in `TestFactsDecideTheStateOfAStoppedInstance`, and `TestKubeStateMetricsStateFacts`.
