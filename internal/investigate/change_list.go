@@ -3,9 +3,12 @@ package investigate
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/changes"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -18,7 +21,7 @@ import (
 // The limits of a ChangeFilter.
 const maxListedChanges, maxChangeServices = 10_000, 256
 
-var versionStep = remoteStep[changes.Change]{"investigate.versions.1", reader.findNewVersions}
+var versionStep = remoteStep[changes.Change]{"investigate.versions.2", reader.findNewVersions}
 
 // ChangeFilter selects changes.
 type ChangeFilter struct {
@@ -53,7 +56,8 @@ func (e *Engine) ListChanges(ctx context.Context, snapshot catalog.Snapshot, fil
 	if err != nil {
 		return nil, err
 	}
-	selected := slices.DeleteFunc(changes.AddVersions(logged.Changes, versions), filter.excludesChange)
+	selected := slices.DeleteFunc(changes.SplitRecordings(changes.AddVersions(logged.Changes, versions)),
+		filter.excludesChange)
 	slices.SortStableFunc(selected, func(left, right changes.Change) int {
 		return cmp.Or(cmp.Compare(right.Times.Start, left.Times.Start), slices.Compare(left.Services, right.Services),
 			cmp.Compare(left.ID, right.ID))
@@ -73,7 +77,8 @@ func (e *Engine) ListChanges(ctx context.Context, snapshot catalog.Snapshot, fil
 func (f ChangeFilter) excludesChange(change changes.Change) bool {
 	hasKind := slices.Contains(f.Kinds, change.Kind) ||
 		len(f.Kinds) == 0 && change.Kind != semconv.ChangeMessage && !change.IsPeriodic
-	return !hasKind || len(f.Services) > 0 &&
+	isForAnyService := change.IsUntargeted && change.Recordings != nil
+	return !hasKind || len(f.Services) > 0 && !isForAnyService &&
 		!slices.ContainsFunc(change.Services, func(name string) bool { return slices.Contains(f.Services, name) })
 }
 
@@ -82,6 +87,54 @@ func (r reader) findNewVersions(ctx context.Context, task servicesTask) ([]chang
 	if err := wire.Unmarshal(task.Argument, &lookup); err != nil {
 		return nil, err
 	}
-	versions, err := mapRollups(ctx, r, task, summary.Instances, lookup.ListNewVersions)
-	return slices.Concat(versions...), err
+	histories, err := readVersionHistories(ctx, r, task)
+	if err != nil {
+		return nil, err
+	}
+	releases := make([][]changes.Change, len(histories))
+	err = admission.Run(ctx, func(context.Context) error {
+		for index, history := range histories {
+			releases[index] = history.ListReleases(lookup.Times)
+		}
+		return nil
+	})
+	return slices.Concat(releases...), err
+}
+
+// readVersionHistories returns the histories of the services of task that have several versions. Their cells are minutes
+// wherever a release can be, so that the range of a listing does not decide what it finds.
+func readVersionHistories(ctx context.Context, r reader, task servicesTask) ([]*changes.VersionHistory, error) {
+	histories, err := mapRollups(ctx, r, task, summary.Instances, func(rollups *summary.Summary) *changes.VersionHistory {
+		if history := changes.NewVersionHistory(rollups, task.Layout.Grids); history.HasSeveralVersions() {
+			return history
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	histories = slices.DeleteFunc(histories, func(history *changes.VersionHistory) bool { return history == nil })
+	historiesByService, servicesByCell := map[string]*changes.VersionHistory{}, map[model.TimeRange][]string{}
+	for _, history := range histories {
+		historiesByService[history.Service] = history
+		for _, cell := range history.ListCoarseCells() {
+			servicesByCell[cell] = append(servicesByCell[cell], history.Service)
+		}
+	}
+	cells := slices.Collect(maps.Keys(servicesByCell))
+	var mutex sync.Mutex
+	return histories, admission.ForEach(ctx, len(cells), readConcurrency, func(ctx context.Context, index int) error {
+		cell := cells[index]
+		grids := summary.Grids{summary.NewGrid(cell, summary.MinuteNanos)}
+		cellTask := servicesTask{Services: servicesByCell[cell], Layout: cellLayout{Grids: grids}, isReadOnce: true}
+		details, err := mapRollups(ctx, r, cellTask, summary.Instances, func(rollups *summary.Summary) *changes.VersionHistory {
+			return changes.NewVersionHistory(rollups, grids)
+		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, minutes := range details {
+			historiesByService[minutes.Service].ReplaceCell(cell, minutes)
+		}
+		return err
+	})
 }

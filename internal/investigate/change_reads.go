@@ -17,9 +17,9 @@ import (
 
 var (
 	directoryStep   = remoteStep[changes.DirectoryEntry]{"investigate.directory.1", reader.listDirectoryEntries}
-	changeIndexStep = remoteStep[changes.ServiceIndex]{"investigate.change_index.2", reader.indexChanges}
+	changeIndexStep = remoteStep[changes.ServiceIndex]{"investigate.change_index.3", reader.indexChanges}
 	directoryRead   = ownedRead[summary.Grid, cbor.RawMessage]{"investigate.build_directory.1", reader.buildDirectory}
-	changeRead      = ownedRead[changes.Lookup, changeList]{"investigate.changes.2", reader.searchChanges}
+	changeRead      = ownedRead[changes.Lookup, changeList]{"investigate.changes.3", reader.searchChanges}
 )
 
 // changeList is the result of a changes.Search.

@@ -59,6 +59,7 @@ func TestChanges(t *testing.T) {
 	urls := cluster.ListURLs()
 	t.Run("recorded", func(t *testing.T) { testRecordedChanges(t, urls) })
 	t.Run("invalid", func(t *testing.T) { testInvalidRequests(t, newClient(t, urls[0], "invalid")) })
+	testDatedChanges(t, urls)
 	for index, testCase := range loggedCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()

@@ -25,6 +25,8 @@ type Change struct {
 	// Records has the first record of each of a few templates, the most informative first.
 	Records     []Record
 	RecordCount int
+	// Recordings are its declared records. The other fields also have what inferred records add to those.
+	Recordings []Recording
 	// UsualRate is about how many such changes of Services there are each second.
 	UsualRate float64
 	// IsPeriodic means that it has no ID, and that its statement recurs every few minutes.
@@ -64,6 +66,7 @@ type group struct {
 	// countsBySource has the number of records of each service, host and template.
 	countsBySource map[[3]string]int
 	first          Record
+	links          map[link]bool // Of all its records.
 	// isNamed means that a record has named Services, or that they have logged it themselves.
 	isNamed bool
 	// isConfirmed means that another service, or another host with the same text, has logged it too.
@@ -76,8 +79,22 @@ type link struct {
 	maxGapNanos int64
 }
 
+// groupRecords joins declared and inferred records separately, so that no inferred one can hide or alter a declared one.
 func (s *Search) groupRecords(records []Record) []Change {
-	var groups []*group
+	var declared, inferred []Record
+	for _, record := range records {
+		if record.isDeclared {
+			declared = append(declared, record)
+		} else {
+			inferred = append(inferred, record)
+		}
+	}
+	s.markPossibleRequests(inferred)
+	return s.measureRates(attachEvidence(s.joinRecords(declared), s.joinRecords(inferred)))
+}
+
+// joinRecords returns the groups of the sorted records, without the routine ones.
+func (s *Search) joinRecords(records []Record) (groups []*group) {
 	groupsByLink, firstNanosByTemplate := map[link]*group{}, map[[2]string]int64{}
 	for _, record := range records {
 		key := [2]string{record.Service, record.Template}
@@ -92,18 +109,20 @@ func (s *Search) groupRecords(records []Record) []Change {
 			added.adoptIdentifier(&record, links[index], s.indexes[added.first.Service].IsTool)
 		}
 		for _, l := range links {
-			groupsByLink[l] = added
+			if added.links[l] = true; !record.canBeOfRequest || l.maxGapNanos < maxIdentifierGap {
+				groupsByLink[l] = added
+			}
 		}
 	}
-	return s.measureRates(slices.DeleteFunc(groups, func(g *group) bool {
+	return slices.DeleteFunc(groups, func(g *group) bool {
 		s.finishChange(g)
 		return s.isRoutine(g, firstNanosByTemplate[[2]string{g.first.Service, g.first.Template}])
-	}))
+	})
 }
 
 // newGroup returns the change that record alone describes.
 func (s *Search) newGroup(record Record) *group {
-	g := &group{first: record, isNamed: true, Change: Change{
+	g := &group{first: record, isNamed: true, links: map[link]bool{}, Change: Change{
 		Times: model.TimeRange{Start: record.changeNanos, End: record.changeNanos + 1}, Kind: record.Kind, ID: record.ID,
 		Services: record.targets, Hosts: record.hosts, Records: []Record{record}, RecordCount: 1,
 	}}
@@ -128,6 +147,10 @@ func (s *Search) newGroup(record Record) *group {
 		g.IsUntargeted = true
 	}
 	g.Services, g.isNamed = sortDistinct(slices.Clone(g.Services)), !g.IsUntargeted
+	if record.isDeclared {
+		hosts := sortDistinct(slices.Clone(record.hosts))
+		g.Hosts, g.Recordings = slices.Clone(g.Hosts), []Recording{{record, record.declaredID, slices.Clone(g.Services), hosts}}
+	}
 	return g
 }
 
@@ -181,7 +204,7 @@ func (g *group) canInclude(added *group, l link) bool {
 		g.ID != added.ID && g.ID != "" && added.ID != "" && (l.maxGapNanos < maxIdentifierGap || g.hasTemplate(added)) {
 		return false
 	}
-	if g.first.isDeclared && added.first.isDeclared {
+	if g.first.isDeclared {
 		return added.Times.Start-g.Times.End <= maxTemplateGap && g.first.Text == added.first.Text &&
 			g.first.Kind == added.Kind && g.ID == added.ID
 	}
@@ -200,7 +223,6 @@ func (g *group) hasTemplate(added *group) bool {
 
 // includeGroup adds a result of newGroup to g, and returns g.
 func (g *group) includeGroup(added *group) *group {
-	const maxRecordCount = 3
 	if g.Kind.IsLifecycle() && added.Kind == semconv.ChangeRelease || !g.Kind.IsDeliberate() && added.Kind.IsDeliberate() {
 		g.Kind, g.ID = added.Kind, cmp.Or(added.ID, g.ID)
 	}
@@ -218,12 +240,21 @@ func (g *group) includeGroup(added *group) *group {
 	for source := range added.countsBySource {
 		g.countsBySource[source]++
 	}
-	if !slices.ContainsFunc(g.Records, func(record Record) bool { return record.Template == added.first.Template }) {
-		g.Records = append(g.Records, added.first)
+	for _, recording := range added.Recordings {
+		g.addRecording(recording)
+	}
+	g.addRecord(added.first)
+	return g
+}
+
+// addRecord adds added to g.Records if it is among the most informative.
+func (g *group) addRecord(added Record) {
+	const maxRecordCount = 3
+	if !slices.ContainsFunc(g.Records, func(record Record) bool { return record.Template == added.Template }) {
+		g.Records = append(g.Records, added)
 		slices.SortStableFunc(g.Records, func(left, right Record) int { return g.rankRecord(&right) - g.rankRecord(&left) })
 		g.Records = g.Records[:min(len(g.Records), maxRecordCount)]
 	}
-	return g
 }
 
 // adoptIdentifier takes the ID of g from the link by which record has joined it. An identifier that spreads from a tool,
@@ -257,7 +288,8 @@ func (g *group) getTargetKey() string {
 // finishChange removes what only all records together show to be no part of the change.
 func (s *Search) finishChange(g *group) {
 	isOnlySuggested := !g.isConfirmed && g.ID == "" && !g.first.isDeclared && !g.first.isKubernetes
-	if isOnlySuggested && !s.indexes[g.first.Service].IsTool && !semconv.StatesChange(g.GetText()) {
+	isOfTool := s.indexes[g.first.Service].IsTool && !g.first.canBeOfRequest
+	if isOnlySuggested && !isOfTool && !semconv.StatesChange(g.GetText()) {
 		g.Kind = semconv.ChangeMessage
 	}
 	isSingleSource := true
@@ -268,7 +300,7 @@ func (s *Search) finishChange(g *group) {
 		g.Services = slices.DeleteFunc(g.Services, func(name string) bool { return name == g.first.Service })
 		g.Hosts = slices.DeleteFunc(g.Hosts, func(name string) bool { return name == g.first.Host })
 	}
-	if g.Hosts = sortDistinct(g.Hosts); g.Kind.IsLifecycle() && g.Kind != semconv.ChangeRelease && !g.Records[0].isDeclared {
+	if g.Hosts = sortDistinct(g.Hosts); g.Kind.IsLifecycle() && g.Kind != semconv.ChangeRelease && !g.first.isDeclared {
 		g.ID = "" // It is the version that the instances have anyway.
 	}
 }

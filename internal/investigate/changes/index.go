@@ -102,6 +102,8 @@ type Statement struct {
 	// IsSteady means that it occurs in most cells in which its service has records.
 	IsSteady  bool `cbor:"8,keyasint,omitempty"`
 	CellCount int  `cbor:"9,keyasint,omitempty"` // With a record, in the Lookup.
+	// HistoryCellCount is the number of cells with a record before the Lookup.
+	HistoryCellCount int `cbor:"10,keyasint,omitempty"`
 }
 
 var changeSuggestions = block.NewParseCache(8<<20, func(template []byte) bool {
@@ -182,6 +184,7 @@ func (l Lookup) listStatements(templates []summary.Template, grids summary.Grids
 			switch times := grids.GetCellTimes(cell); {
 			case times.End <= l.Times.Start:
 				statement.HistoryCount += count
+				statement.HistoryCellCount++
 			case times.Start >= l.Times.End:
 				laterCounts[statement] += count
 			default:

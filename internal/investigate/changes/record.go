@@ -47,6 +47,13 @@ type Record struct {
 	isKubernetes bool
 	isEvaluation bool // Of a feature flag.
 	hasTrace     bool
+	// hasKindFromWords means that no convention has given it its Kind. isVague means that, in addition, it has no ID and
+	// does not say that anything has changed.
+	hasKindFromWords, isVague bool
+	// canBeOfRequest means that it is vague, and that its statement recurs among the logs of requests. Its identifiers,
+	// such as that of a customer, then show no change by occurring on several instances.
+	canBeOfRequest bool
+	declaredID     string
 }
 
 // ParseRecord interprets a whole record of a query of logs.
@@ -98,6 +105,7 @@ func (r *Record) parseMessage(members members) {
 	switch flag := members.getAttribute(semconv.FlagKeyKeys...); {
 	case r.isDeclared:
 		r.Kind, r.ID = declaredKind, members.getAttribute(semconv.ChangeIDKey)
+		r.declaredID = truncateText(r.ID, maxValueBytes)
 		r.targets = splitList(members.getAttribute(semconv.ChangeServicesKey))
 		r.hosts = splitList(members.getAttribute(semconv.ChangeHostsKey))
 	case flag != "":
@@ -112,10 +120,12 @@ func (r *Record) parseMessage(members members) {
 		if r.Kind = semconv.ClassifyChange(message); r.Kind == semconv.ChangeMessage {
 			r.Kind = semconv.ClassifyChange(r.Text)
 		}
+		r.hasKindFromWords = r.Kind != semconv.ChangeMessage
 	}
 	if r.ID == "" {
 		r.ID = findID(r.Kind, truncateText(r.Text, 2*maxTextBytes))
 	}
+	r.isVague = r.hasKindFromWords && r.ID == "" && !semconv.StatesChange(truncateText(r.Text, maxTextBytes))
 }
 
 // IsProblem reports whether r is a warning or worse.
@@ -153,7 +163,9 @@ func buildQuery(service string, templates []string, times model.TimeRange) query
 
 func compareRecords(left, right Record) int {
 	return cmp.Or(cmp.Compare(left.changeNanos, right.changeNanos), cmp.Compare(left.TimeNanos, right.TimeNanos),
-		cmp.Compare(left.Service, right.Service), cmp.Compare(left.Host, right.Host), cmp.Compare(left.Text, right.Text))
+		cmp.Compare(left.Service, right.Service), cmp.Compare(left.Host, right.Host), cmp.Compare(left.Text, right.Text),
+		cmp.Compare(left.Kind, right.Kind), cmp.Compare(left.ID, right.ID), slices.Compare(left.targets, right.targets),
+		slices.Compare(left.hosts, right.hosts))
 }
 
 // truncateText returns text on one line, with about maxBytes at most.

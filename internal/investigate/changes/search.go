@@ -2,6 +2,7 @@ package changes
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -290,11 +291,20 @@ func (s *Search) planNamedReads(read *Read) (namedReads []*Read) {
 	fields := slices.SortedFunc(maps.Keys(mentionCounts), func(left, right string) int {
 		return cmp.Or(cmp.Compare(mentionCounts[right], mentionCounts[left]), cmp.Compare(left, right))
 	})
+	var selections [][]query.Filter
 	for _, field := range fields[:min(len(fields), maxFieldCount)] {
+		selections = append(selections, []query.Filter{{Field: field, Op: query.OpRegex, Value: strings.Join(patterns, "|")}})
+	}
+	if read.Service == semconv.ChangeService { // A change without targets applies to any service.
+		selections = append(selections, []query.Filter{
+			{Field: "attr." + semconv.ChangeServicesKey, Op: query.OpIn, Value: []any{nil}},
+			{Field: "attr." + semconv.ChangeHostsKey, Op: query.OpIn, Value: []any{nil}},
+		})
+	}
+	for _, selection := range selections {
 		request := read.Request
 		request.End, request.Limit = read.Rows[len(read.Rows)-1].Time+1, maxRowsPerRead
-		request.Filter = append(slices.Clip(request.Filter),
-			query.Filter{Field: field, Op: query.OpRegex, Value: strings.Join(patterns, "|")})
+		request.Filter = slices.Concat(request.Filter, selection)
 		namedReads = append(namedReads, &Read{Service: read.Service, Request: request, hasChanges: read.hasChanges})
 	}
 	return namedReads
@@ -309,8 +319,7 @@ func (s *Search) ListChanges(reads []*Read) []Change {
 		}
 		for _, row := range read.Rows {
 			record := ParseRecord(row)
-			isOfRequest := record.Kind == semconv.ChangeMessage && record.hasTrace ||
-				record.isEvaluation && !read.isOfNewVariant
+			isOfRequest := s.isOfRequest(&record) || record.isEvaluation && !read.isOfNewVariant
 			if record.Kind != "" && !isOfRequest && s.Times.Contains(record.changeNanos) {
 				records = append(records, record)
 			}
@@ -321,10 +330,14 @@ func (s *Search) ListChanges(reads []*Read) []Change {
 	type identity struct {
 		timeNanos           int64
 		service, host, text string
+		statedFields        string
 	}
 	isSeen := map[identity]bool{}
 	changes := s.groupRecords(slices.DeleteFunc(records, func(r Record) bool {
-		key := identity{r.changeNanos, r.Service, r.Host, r.Text}
+		key := identity{r.changeNanos, r.Service, r.Host, r.Text, ""}
+		if r.isDeclared { // Text lacks these.
+			key.statedFields = fmt.Sprintf("%q %q %q %q", r.Kind, r.ID, r.targets, r.hosts)
+		}
 		wasSeen := isSeen[key]
 		isSeen[key] = true
 		return wasSeen

@@ -1,72 +1,64 @@
 package changes
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
-	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// ListNewVersions returns a release without Records for each version that starts, or returns, after another. rollups
-// has the instances in the cells of l.ListGrids.
-func (l Lookup) ListNewVersions(rollups *summary.Summary) (releases []Change) {
-	const minAbsentCellCount = 10 // A canary with few requests has shorter pauses.
-	grids, isActive := l.ListGrids(), map[string][]bool{}
-	for _, instance := range rollups.Instances {
-		if instance.Version == "" {
-			continue
-		}
-		if isActive[instance.Version] == nil {
-			isActive[instance.Version] = make([]bool, grids.CountCells())
-		}
-		for cell := instance.FirstCell; cell < instance.EndCell; cell++ {
-			if instance.Cells[cell] != (summary.InstanceCell{}) {
-				isActive[instance.Version][cell] = true
-			}
-		}
-	}
-	versions := slices.Sorted(maps.Keys(isActive))
-	for _, version := range versions {
-		absentCount, neededCount := 0, 1
-		for cell, isOwn := range isActive[version] {
-			if times := grids.GetCellTimes(cell); isOwn && absentCount >= neededCount && times.Overlaps(l.Times) {
-				releases = append(releases,
-					Change{Times: times, Kind: semconv.ChangeRelease, ID: version, Services: []string{rollups.Service}})
-			}
-			if isOwn {
-				absentCount, neededCount = 0, minAbsentCellCount
-			} else if slices.ContainsFunc(versions, func(other string) bool { return isActive[other][cell] }) {
-				absentCount++
-			}
-		}
-	}
-	return releases
-}
-
-// AddVersions appends to logged those results of ListNewVersions that none of its releases describes.
+// AddVersions appends to logged those of versions, each the start of a version of one service, that none of its releases
+// describes.
 func AddVersions(logged, versions []Change) []Change {
-	releasesByService := map[string][]*Change{}
+	releasesByService, versionsByService := map[string][]*Change{}, map[string][]*Change{}
 	for index := range logged {
 		for _, service := range logged[index].Services {
 			releasesByService[service] = append(releasesByService[service], &logged[index])
 		}
 	}
-	return append(logged, slices.DeleteFunc(versions, func(version Change) bool {
-		return slices.ContainsFunc(releasesByService[version.Services[0]], func(release *Change) bool {
-			isNear := release.Times.Start < version.Times.End+maxIdentifierGap &&
-				version.Times.Start < release.Times.End+maxIdentifierGap
-			return isNear && release.Kind == semconv.ChangeRelease && release.MentionsVersion(version.ID)
-		})
-	})...)
+	for index := range versions {
+		service := versions[index].Services[0]
+		versionsByService[service] = append(versionsByService[service], &versions[index])
+	}
+	for _, version := range versions {
+		service := version.Services[0]
+		if !slices.ContainsFunc(releasesByService[service], func(release *Change) bool {
+			return release.describesVersion(&version, versionsByService[service])
+		}) {
+			logged = append(logged, version)
+		}
+	}
+	return logged
 }
 
-// MentionsVersion reports whether version is the ID of c, or a word of its records, with or without a leading "v".
+// describesVersion reports whether c is the release that starts version, one of the versions of a service. A record also
+// names the version that it replaces, so no other version can start between the two, nor soon after a late record.
+func (c *Change) describesVersion(version *Change, versions []*Change) bool {
+	isNear := c.Times.Start < version.Times.End+maxIdentifierGap && version.Times.Start < c.Times.End+maxIdentifierGap
+	if !isNear || c.Kind != semconv.ChangeRelease || !c.MentionsVersion(version.ID) {
+		return false
+	}
+	isLate, endNanos := version.Times.End <= c.Times.Start, c.Times.End+maxIdentifierGap
+	if slices.ContainsFunc(c.Recordings, func(r Recording) bool { return isSameVersion(r.ID, version.ID) }) {
+		endNanos = c.Times.Start
+	}
+	return !slices.ContainsFunc(versions, func(other *Change) bool {
+		if isLate {
+			return version.Times.Start < other.Times.Start && other.Times.Start < endNanos
+		}
+		return c.Times.Start < other.Times.End && other.Times.Start < version.Times.Start && c.MentionsVersion(other.ID)
+	})
+}
+
+// MentionsVersion reports whether version is the ID of c, or a word of its records.
 func (c *Change) MentionsVersion(version string) bool {
 	return slices.ContainsFunc(append(listTokens(c.GetText()), c.ID), func(token string) bool {
-		return strings.TrimPrefix(token, "v") == strings.TrimPrefix(version, "v")
+		return isSameVersion(token, version)
 	})
+}
+
+func isSameVersion(first, second string) bool {
+	return strings.TrimPrefix(first, "v") == strings.TrimPrefix(second, "v")
 }
 
 // MergeLists adds the changes of another search to known. Each search can have seen only some services of a change.
@@ -75,8 +67,9 @@ func MergeLists(known, added []Change) []Change {
 	for _, change := range added {
 		index := slices.IndexFunc(known[:knownCount], func(other Change) bool {
 			gapNanos := max(other.Times.Start-change.Times.Start, change.Times.Start-other.Times.Start)
-			return other.ID == change.ID && change.ID != "" && other.Kind == change.Kind && gapNanos <= maxKindGap ||
-				gapNanos == 0 && other.Records[0].Text == change.Records[0].Text
+			isSame := other.ID == change.ID && other.Kind == change.Kind
+			return isSame && change.ID != "" && gapNanos <= maxKindGap ||
+				gapNanos == 0 && other.Records[0].Text == change.Records[0].Text && (isSame || change.Recordings == nil)
 		})
 		if index < 0 {
 			known = append(known, change)

@@ -1,0 +1,18 @@
+# The log of a request was named as a release
+
+Status: fixed
+
+**Found by** an independent model tester, in `bench investigations`.
+
+**Symptom.** "The release m_439333f1" was a 75% trigger. That is the ID of a merchant in a request log of `card-vault-3`.
+
+**Cause.** Words such as "release" exempted a record from the checks for request logs. An identifier on two instances then confirmed it as a change,
+and a service whose name suggests a tool was trusted although it served requests. This follows from the code: the benchmark's run was not repeated.
+
+**Fix.** `Search.isOfRequest` judges each record before any joining, by its trace ID, the frequency of its statement, and whether it states a change.
+The identifiers of a vague statement that recurs with different ones confirm nothing. Counting its cells instead failed: it depends on the range, and a slow
+rollout has many cells too.
+
+**Cost.** A change without an ID or a phrase such as "changed from" is missed if a service logs it inside a trace and is no tool.
+
+**Test.** `TestChanges` (`datedCases`), with a slow rollout and a setting that a request changes as controls.
