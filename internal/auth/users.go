@@ -92,6 +92,10 @@ func (u *Users) CheckMembership(user openid.User) error {
 	if slices.ContainsFunc(user.Groups, func(group string) bool { return len(u.grants[group].Scopes) > 0 }) {
 		return nil
 	}
+	if len(user.Groups) == 0 {
+		return model.Errorf(model.CodePermissionDenied, "user=%.200q has groups=[]: the token's security.oidc.groups_claim "+
+			"is absent or empty; let the provider add it to the token, because UserInfo is not read", user.Name)
+	}
 	const maxListedGroupCount = 20
 	return model.Errorf(model.CodePermissionDenied,
 		"user=%.200q has groups=%.100q in the token's security.oidc.groups_claim, of which security.oidc.groups lists none",

@@ -183,3 +183,27 @@ func TestSignInChecksStateVerifierAndNonce(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalWithoutIDTokenChecksTheAccessToken(t *testing.T) {
+	provider := openidtest.Start(t)
+	provider.OmitsRenewedIDToken.Store(true)
+	users := newUsers(t, provider, "")
+	for audience, isValid := range map[string]bool{openidtest.ClientID: true, "another-api": false} {
+		provider.SetUser(claims{"aud": audience})
+		session, err := users.RenewSession(t.Context(), provider.IssueRefreshToken())
+		if isValid && (err != nil || session.User.Subject != "user-1" || !openid.IsToken(session.IDToken)) ||
+			!isValid && !model.HasCode(err, model.CodeUnauthenticated) {
+			t.Errorf("audience=%s: session=%+v error=%v, expected is_valid=%t", audience, session, err, isValid)
+		}
+	}
+}
+
+func TestAbsentGroupsClaimIsNamed(t *testing.T) {
+	users := newUsers(t, openidtest.Start(t), "")
+	for _, groups := range [][]string{nil, {"unlisted"}} {
+		err := users.CheckMembership(openid.User{Groups: groups})
+		if err == nil || strings.Contains(err.Error(), "UserInfo") != (groups == nil) {
+			t.Errorf("groups=%q: error=%v, expected UserInfo to be named only without groups", groups, err)
+		}
+	}
+}

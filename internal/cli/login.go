@@ -55,6 +55,13 @@ func (l *login) newHTTPClient() (_ *http.Client, err error) {
 // setTokens reads the ID token without verifying it, which the nodes do. It returns the user's name.
 func (l *login) setTokens(tokens *oauth2.Token) (string, error) {
 	idToken, _ := tokens.Extra("id_token").(string)
+	if idToken == "" && l.IDToken != "" { // Section 12.2 of OpenID Connect Core lets a renewal omit it.
+		if l.RefreshToken = cmp.Or(tokens.RefreshToken, l.RefreshToken); time.Now().Before(l.ExpiresAt) {
+			l.RenewAt = l.ExpiresAt // The cluster can refuse the access token.
+			return "", nil
+		}
+		idToken = tokens.AccessToken
+	}
 	name, lifetime, err := openid.ReadUnverifiedToken(idToken)
 	if err != nil {
 		return "", fmt.Errorf("the identity provider has returned no valid id_token: %w", err)
@@ -213,14 +220,15 @@ func runDeviceFlow(command *cobra.Command, options client.Options, result *login
 	result.RevocationURL = endpoints.RevocationURL
 	result.Client = oauth2.Config{ClientID: description.ClientID, Scopes: description.Scopes, Endpoint: provider.Endpoint()}
 	result.Client.Endpoint.AuthStyle = oauth2.AuthStyleInParams
-	authorization, err := result.Client.DeviceAuth(ctx)
+	verifier := oauth2.GenerateVerifier() // A provider can require PKCE for every grant of a client.
+	authorization, err := result.Client.DeviceAuth(ctx, oauth2.S256ChallengeOption(verifier))
 	if err != nil {
 		return "", fmt.Errorf("security.oidc.cli_client_id=%q must be a public client with the device authorization grant: %w",
 			description.ClientID, err)
 	}
 	command.PrintErrf("Open %s and confirm the code %s.\n",
 		cmp.Or(authorization.VerificationURIComplete, authorization.VerificationURI), authorization.UserCode)
-	tokens, err := result.Client.DeviceAccessToken(ctx, authorization)
+	tokens, err := result.Client.DeviceAccessToken(ctx, authorization, oauth2.VerifierOption(verifier))
 	if err != nil {
 		return "", fmt.Errorf("the sign-in was not confirmed: %w", err)
 	}

@@ -10,15 +10,15 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// sample is the time and value of a line.
+// sample is the time, block.ColumnOrdinal and value of a line.
 type sample struct {
-	timeNanos int64
-	value     float64
+	timeNanos, ordinal int64
+	value              float64
 }
 
 // reduction is what an accumulator keeps besides the count.
 type reduction struct {
-	hasSum, hasSquares, hasHistogram bool
+	hasSum, hasSquares, hasHistogram, hasOrdinal bool
 	// compare, if set, orders samples so that the least one is the result.
 	compare func(a, b sample) int
 }
@@ -37,10 +37,10 @@ func compareValuesWithNaNLast(a, b sample) int {
 }
 
 func compareTimes(a, b sample) int {
-	return cmp.Or(cmp.Compare(a.timeNanos, b.timeNanos), compareValues(a, b))
+	return cmp.Or(cmp.Compare(a.timeNanos, b.timeNanos), cmp.Compare(a.ordinal, b.ordinal), compareValues(a, b))
 }
 
-func getReduction(aggregation *syntax.RangeAggregation) reduction {
+func getReduction(aggregation *syntax.RangeAggregation, readRules rules) reduction {
 	switch aggregation.Function {
 	case "count_over_time", "absent_over_time":
 		return reduction{}
@@ -49,9 +49,9 @@ func getReduction(aggregation *syntax.RangeAggregation) reduction {
 	case "max_over_time":
 		return reduction{compare: func(a, b sample) int { return compareValues(b, a) }}
 	case "first_over_time":
-		return reduction{compare: compareTimes}
+		return reduction{compare: compareTimes, hasOrdinal: readRules.OrdersSamples}
 	case "last_over_time":
-		return reduction{compare: func(a, b sample) int { return compareTimes(b, a) }}
+		return reduction{compare: func(a, b sample) int { return compareTimes(b, a) }, hasOrdinal: readRules.OrdersSamples}
 	case "quantile_over_time":
 		return reduction{hasHistogram: true}
 	case "stddev_over_time", "stdvar_over_time":
@@ -105,6 +105,9 @@ func (a *accumulator) appendEncoded(r *reduction, buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, a.count)
 	switch {
 	case r.compare != nil:
+		if r.hasOrdinal {
+			buffer = binary.AppendVarint(buffer, a.selected.ordinal)
+		}
 		return binary.LittleEndian.AppendUint64(binary.AppendVarint(buffer, a.selected.timeNanos),
 			math.Float64bits(a.selected.value))
 	case r.hasSum:
@@ -120,7 +123,11 @@ func (a *accumulator) mergeEncoded(r *reduction, reader *wire.Reader) {
 	count := reader.ReadUvarint()
 	switch {
 	case r.compare != nil:
-		a.selectSample(r, sample{reader.ReadVarint(), math.Float64frombits(reader.ReadUint64())})
+		var ordinal int64
+		if r.hasOrdinal {
+			ordinal = reader.ReadVarint()
+		}
+		a.selectSample(r, sample{reader.ReadVarint(), ordinal, math.Float64frombits(reader.ReadUint64())})
 	case r.hasSum:
 		a.sum.MergeEncoded(reader)
 		a.squares.MergeEncoded(reader)

@@ -75,7 +75,7 @@ func (p *program) findCommonStep() int64 {
 func (e *Engine) aggregateCounts(
 	ctx context.Context, snapshot catalog.Snapshot, p *program, request query.ScanRequest, memory *growingReservation,
 ) (t *table, omittedRanges []model.TimeRange, err error) {
-	t, counting := newTable(p.aggregation), p.newCountPipeline(ctx)
+	t, counting := p.newTable(), p.newCountPipeline(ctx)
 	if counting == nil {
 		return t, []model.TimeRange{request.Times}, nil
 	}
@@ -97,7 +97,7 @@ func (e *Engine) aggregateCounts(
 			return memory.growTo(t.sizeBytes)
 		})
 	if !isCounted {
-		return newTable(p.aggregation), []model.TimeRange{request.Times}, err
+		return p.newTable(), []model.TimeRange{request.Times}, err
 	}
 	return t, omittedRanges, nil
 }

@@ -26,9 +26,10 @@ func checkQuery(t *testing.T, logLines, text, expected string) error {
 	return nil
 }
 
-func TestLinesOfOneTimeKeepTheirOrder(t *testing.T) {
-	knownbugtest.ExpectFailure(t, "logql_reorders_lines_of_one_time", checkQuery(t, "1 | depth=900\n1 | depth=2",
-		"last_over_time({} | logfmt | unwrap depth [10s]) by ()", "{} 2 _ _"))
+// The rows of two batches both have the ordinal 0.
+func TestLinesOfOneTimeInTwoBatchesKeepTheirOrder(t *testing.T) {
+	knownbugtest.ExpectFailure(t, "logql_reorders_lines_of_one_time", checkQuery(t, "1 | started\n1 | finished",
+		"{}", "1 | started\n1 | finished"))
 }
 
 func TestPushedUnknownServiceIsFoundByItsLabel(t *testing.T) {

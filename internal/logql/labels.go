@@ -17,6 +17,7 @@ const (
 	labelLevel        = "detected_level"
 	labelTraceID      = "trace_id"
 	labelScope        = "scope_name"
+	labelScopeVersion = "scope_version"
 	labelEventName    = "event_name"
 	labelError        = "__error__"
 	labelErrorDetails = "__error_details__"

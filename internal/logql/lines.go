@@ -16,6 +16,7 @@ import (
 type demand struct {
 	needsText, needsTime bool
 	needsLength          bool // It implies needsText.
+	needsOrdinal         bool
 	// names has the labels that the query mentions.
 	names map[string]bool
 	// namesAttribute is false if all of names are the service or record fields.
@@ -56,6 +57,24 @@ func (d *demand) appendStreamLabels(labels []Label, origin []byte) []Label {
 	return labels
 }
 
+// appendScopeLabels appends the version and attributes of the scope of an encoded origin that d needs.
+func (d *demand) appendScopeLabels(labels []Label, origin []byte) []Label {
+	if !d.HasScopeLabels || !d.needsMetadata && !d.namesAttribute {
+		return labels
+	}
+	addLabel := func(name, value string) {
+		if value != "" && (d.needsMetadata || d.isNamed(name)) {
+			labels = append(labels, Label{Name: name, Value: value, Category: CategoryMetadata})
+		}
+	}
+	parsed := block.ParseOrigin(origin)
+	addLabel(labelScopeVersion, parsed.ScopeVersion)
+	for _, attribute := range parsed.ScopeAttributes {
+		visitAttribute(normalizeName(attribute.Key), attribute.Value, addLabel)
+	}
+	return labels
+}
+
 // canNameStreamLabel reports whether an attribute of an encoded origin can have the name of a record field in d.
 func (d *demand) canNameStreamLabel(origin []byte) bool {
 	return d.KeepsSentLabels && slices.ContainsFunc(recordFields, func(field recordField) bool {
@@ -72,6 +91,9 @@ func (d *demand) listColumns() []string {
 	columns := []string{}
 	if d.needsText {
 		columns = append(columns, block.ColumnBody, logbody.ColumnLength)
+	}
+	if d.needsOrdinal {
+		columns = append(columns, block.ColumnOrdinal)
 	}
 	for _, field := range recordFields {
 		if d.isNamed(field.name) {
@@ -175,7 +197,8 @@ type lineReader struct {
 	fields     []boundField
 	attributes []attributeColumn
 
-	originCode int
+	originCode  int
+	scopeLabels []Label // Of originCode.
 
 	// For a line with many attributes: the names of its first indexedCount labels, and their memory.
 	indexedNames map[string]bool
@@ -219,6 +242,7 @@ func (r *lineReader) readLine(row int) *line {
 	if code := r.origins.Codes[row]; int(code) != r.originCode {
 		origin := r.origins.Dictionary.Get(code)
 		r.originCode, r.stream = int(code), r.demand.appendStreamLabels(r.stream[:0], origin)
+		r.scopeLabels = r.demand.appendScopeLabels(r.scopeLabels[:0], origin)
 	}
 	r.labels = append(r.labels[:0], r.stream...)
 	r.indexedNames, r.indexedCount, r.indexedBytes = nil, 0, 0
@@ -248,6 +272,9 @@ func (r *lineReader) readLine(row int) *line {
 	if name := block.GetEventName(r.extras.GetRowBytes(row)); len(name) > 0 && r.getLabel(labelEventName) != string(name) {
 		r.addAttribute(labelEventName, string(name))
 	}
+	for _, label := range r.scopeLabels {
+		r.addAttribute(label.Name, label.Value)
+	}
 	return &r.line
 }
 
@@ -271,7 +298,7 @@ func (r *lineReader) addAttribute(name, value string) {
 	if r.demand.KeepsSentLabels && (name == labelTraceID || name == block.ColumnSpanID) {
 		index := findLabel(r.labels, name)
 		if index >= 0 && r.labels[index].Category == CategoryMetadata &&
-			strings.EqualFold(r.labels[index].Value, value) {
+			strings.EqualFold(strings.TrimLeft(r.labels[index].Value, "0"), strings.TrimLeft(value, "0")) {
 			r.labels[index].Value = value
 			return
 		}

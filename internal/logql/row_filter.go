@@ -24,7 +24,7 @@ type rowMemo[Value any] struct {
 
 // newRowMemo returns a memo of zero values. The caller must release it.
 func newRowMemo[Value any](source *block.Block, fieldDemand *demand) rowMemo[Value] {
-	source = source.Project(func(name string) bool { return name != logbody.ColumnLength })
+	source = source.Project(func(name string) bool { return name != logbody.ColumnLength && name != block.ColumnOrdinal })
 	if !fieldDemand.needsStream && !fieldDemand.isNamed(labelScope) {
 		joinOrigins(source.FindColumn(block.ColumnOrigin, block.Bytes), fieldDemand)
 	}
@@ -33,7 +33,7 @@ func newRowMemo[Value any](source *block.Block, fieldDemand *demand) rowMemo[Val
 	return rowMemo[Value]{evaluator, numbers, make([]Value, count)}
 }
 
-// joinOrigins gives one code to the origins that differ in no stream label that fieldDemand names.
+// joinOrigins gives one code to the origins that differ in no stream or scope label that fieldDemand names.
 func joinOrigins(origins *block.Column, fieldDemand *demand) {
 	if origins.Dictionary.Len() > len(origins.Codes) { // A memtable's dictionary also has the origins of other rows.
 		return
@@ -43,7 +43,8 @@ func joinOrigins(origins *block.Column, fieldDemand *demand) {
 	var labels []Label
 	for code := range uint32(len(joinedCodes)) {
 		labels = fieldDemand.appendStreamLabels(labels[:0], origins.Dictionary.Get(code))
-		key = appendLabelSet(key[:0], labels)
+		key = append(appendLabelSet(key[:0], labels), 0) // No name is empty.
+		key = appendLabelSet(key, fieldDemand.appendScopeLabels(labels[:0], origins.Dictionary.Get(code)))
 		if _, exists := firstCodes[string(key)]; !exists {
 			firstCodes[string(key)] = code
 		}

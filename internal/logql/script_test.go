@@ -83,6 +83,8 @@ func storeLines(t *testing.T, paragraph string) map[string]*scantest.Store {
 			switch name {
 			case "trace_id":
 				row[name] = []byte(value)
+			case "ordinal":
+				row[name], err = strconv.Atoi(value)
 			case "event_name":
 				delete(row, name)
 				row[block.ColumnExtra] = wire.AppendDelimitedField(nil, 12, value)

@@ -37,14 +37,20 @@ type span struct {
 	Name          string    `json:"name"`
 	Status        string    `json:"status"`
 	StatusMessage string    `json:"status_message"`
+	Outcome       string    `json:"outcome"`
 	depth         int
 }
+
+// hasFailed is also true for a span whose only sign of that is its HTTP or gRPC status.
+func (s *span) hasFailed() bool { return s.Status == "error" || s.Outcome == "failed" }
 
 func (t tools) getTrace(ctx context.Context, input traceInput, output io.Writer) error {
 	filter := []client.Filter{{Field: "trace_id", Op: "=", Value: input.TraceID}}
 	result, err := t.runQuery(ctx, client.QueryRequest{
 		Snapshot: input.Snapshot, Signal: client.Traces, Filter: filter, Limit: maxReadSpans,
-		Fields: []string{"start_time", "span_id", "parent_span_id", "service", "host", "name", "status", "status_message"},
+		Fields: []string{
+			"start_time", "span_id", "parent_span_id", "service", "host", "name", "status", "status_message", "outcome",
+		},
 	}, input.timeRange)
 	if err != nil || len(result.Rows) == 0 {
 		fmt.Fprintln(output, "No span in the range has this trace ID.")
@@ -78,8 +84,14 @@ func (t tools) getTrace(ctx context.Context, input traceInput, output io.Writer)
 func printSpans(output io.Writer, spans []*span) {
 	start, shown := spans[0].Start, slices.Clone(spans)
 	slices.SortStableFunc(shown, func(left, right *span) int {
-		return cmp.Or(strings.Count(right.Status, "error")-strings.Count(left.Status, "error"),
-			cmp.Compare(right.End.Sub(right.Start), left.End.Sub(left.Start)))
+		switch {
+		case left.hasFailed() == right.hasFailed():
+			return cmp.Compare(right.End.Sub(right.Start), left.End.Sub(left.Start))
+		case left.hasFailed():
+			return -1
+		default:
+			return 1
+		}
 	})
 	fmt.Fprintf(output, "%d spans from %s\n", len(spans), start.Format(time.RFC3339Nano))
 	if len(spans) > maxShownSpans {
@@ -92,7 +104,7 @@ func printSpans(output io.Writer, spans []*span) {
 		}
 		line := fmt.Sprintf("%s%s: %s, %v from +%v", strings.Repeat(" ", min(s.depth, maxIndentation)), s.Service, s.Name,
 			s.End.Sub(s.Start).Round(time.Microsecond), s.Start.Sub(start).Round(time.Microsecond))
-		if s.Status == "error" {
+		if s.hasFailed() {
 			line += fmt.Sprintf(", ERROR on host=%q: %s", s.Host, s.StatusMessage)
 		}
 		fmt.Fprintln(output, textform.EscapeControlCharacters(line))

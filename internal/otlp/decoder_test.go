@@ -108,6 +108,25 @@ func TestInvalidResourceRejectsOnlyItsRecords(t *testing.T) {
 	}
 }
 
+func TestOrdinalsAscendOverTheRecordsOfOneTime(t *testing.T) {
+	for _, timeCount := range []int{2, 20_000} {
+		records := make([]string, 3*timeCount)
+		for index := range records {
+			records[index] = fmt.Sprintf(`{"timeUnixNano":"%d"}`, 1_800_000_000_000_000_000+index%timeCount)
+		}
+		rows := decodeRecords(model.Logs, records...).Records.ToBlock()
+		ordinals := rows.FindColumn(block.ColumnOrdinal, block.Int).ExpandInts(0, rows.RowCount)
+		if ordinals[1] != 0 {
+			t.Errorf("time_count=%d: the first record of a time has ordinal=%d, expected 0", timeCount, ordinals[1])
+		}
+		for row := timeCount; row < len(records); row++ {
+			if ordinals[row] <= ordinals[row-timeCount] {
+				t.Fatalf("time_count=%d: row=%d has ordinal=%d after %d", timeCount, row, ordinals[row], ordinals[row-timeCount])
+			}
+		}
+	}
+}
+
 func TestLogTimeFallsBackToObservedThenReceiveTime(t *testing.T) {
 	batch := decodeRecords(model.Logs, `{"observedTimeUnixNano":1.8e18}`, `{}`, `{}`, `{}`)
 	times := batch.Records.ToBlock().GetTimes()

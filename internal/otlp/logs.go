@@ -102,11 +102,27 @@ func (d *decoder) selectLogTime(sentTime, observedTime int64) int64 {
 	return d.options.ReceiveTime
 }
 
+// writeOrdinal orders the rows with one time by their position. Before decoder version 5, another time reset the count.
 func (d *decoder) writeOrdinal(timeNanos int64) {
-	if d.validCount == 1 || timeNanos != d.ordinalTime {
-		d.ordinal, d.ordinalTime = 0, timeNanos
-	} else {
+	const maxTimeCount, maxReusedTimeCount = 1 << 14, 1 << 10
+	if d.validCount == 1 {
+		if d.nextOrdinals == nil || len(d.nextOrdinals) > maxReusedTimeCount {
+			d.nextOrdinals = map[int64]int64{}
+		}
+		clear(d.nextOrdinals)
+	}
+	switch {
+	case d.validCount > 1 && timeNanos == d.ordinalTime:
 		d.ordinal++
+	case d.validCount == 1 || d.options.Version < 5:
+		d.ordinal = 0
+	case len(d.nextOrdinals) < maxTimeCount:
+		d.nextOrdinals[d.ordinalTime] = d.ordinal + 1
+		d.ordinal = d.nextOrdinals[timeNanos]
+	default:
+		d.ordinal = int64(d.validCount - 1) // No earlier row has a greater one.
+	}
+	if d.ordinalTime = timeNanos; d.ordinal > 0 {
 		d.writeInt(block.FieldOrdinal, d.ordinal)
 	}
 }

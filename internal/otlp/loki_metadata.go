@@ -57,7 +57,7 @@ func appendLokiMetadata(output []byte, pair lokiPair, fields *lokiFields) []byte
 	case isSource(fields.traceID):
 		id, _ := decodeHexID(pair.value, traceIDSize)
 		output = wire.AppendDelimitedField(output, logTraceID, id[:])
-		isShown = string(pair.name) == "trace_id" && !bytes.ContainsAny(pair.value, "ABCDEF")
+		isShown = string(pair.name) == "trace_id" && len(pair.value) == 2*traceIDSize && !bytes.ContainsAny(pair.value, "ABCDEF")
 	case isSource(fields.spanID):
 		id, _ := decodeHexID(pair.value, spanIDSize)
 		output = wire.AppendDelimitedField(output, logSpanID, id[:spanIDSize])
@@ -74,10 +74,11 @@ func appendLokiMetadata(output []byte, pair lokiPair, fields *lokiFields) []byte
 	return appendTextAttribute(output, logAttributes, pair.name, pair.value)
 }
 
+// decodeHexID also takes a trace ID of 64 bits, which OTLP pads with leading zeros.
 func decodeHexID(text []byte, sizeBytes int) (id [traceIDSize]byte, isValid bool) {
-	if len(text) != 2*sizeBytes {
+	if len(text) != 2*sizeBytes && len(text) != 2*spanIDSize {
 		return id, false
 	}
-	_, err := hex.Decode(id[:], text)
+	_, err := hex.Decode(id[sizeBytes-len(text)/2:], text)
 	return id, err == nil && id != [traceIDSize]byte{}
 }

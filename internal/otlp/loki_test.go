@@ -84,10 +84,13 @@ func TestLokiLabelsNameServiceAndHost(t *testing.T) {
 
 func TestLokiMetadataIsStoredAsAFieldOrAnAttribute(t *testing.T) {
 	const lower, upper, other = "0a0a0a0a0a0a0a0a", "0A0A0A0A0A0A0A0A", "0b0b0b0b0b0b0b0b"
+	shortTraceID := []byte{8: 10, 10, 10, 10, 10, 10, 10, 10}
 	for metadata, expected := range map[string]string{
 		"span_id " + lower:                          "span_id=723401728380766730",
 		"span_id " + upper:                          "span_id=723401728380766730 attr.span_id=" + upper,
 		"span_id " + lower + " spanID " + other:     "span_id=723401728380766730 attr.spanID=" + other,
+		"trace_id " + lower:                         "trace_id=" + block.Value{Type: block.Bytes, Bytes: shortTraceID}.String() + " attr.trace_id=" + lower,
+		"trace_id 0a0a":                             "attr.trace_id=0a0a",
 		"detected_level error level info":           "severity_text=error attr.level=info",
 		"severity_text Warning detected_level warn": "severity_text=Warning",
 		"severity_text Info detected_level warn":    "severity_text=warn attr.severity_text=Info",
@@ -99,7 +102,7 @@ func TestLokiMetadataIsStoredAsAFieldOrAnAttribute(t *testing.T) {
 		}
 		var values []string
 		for name := range strings.FieldsSeq(
-			"span_id severity_text attr.span_id attr.spanID attr.level attr.severity_text attr.detected_level") {
+			"trace_id attr.trace_id span_id severity_text attr.span_id attr.spanID attr.level attr.severity_text attr.detected_level") {
 			if value, exists := batch.Records.ToBlock().FindValue(name, 0); exists {
 				values = append(values, name+"="+value.String())
 			}

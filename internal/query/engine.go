@@ -109,6 +109,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 		return nil, err
 	}
 	times, page := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, newPage(&request)
+	page.RanksRoundedSums = snapshot.IsIssuedBefore(model.Version060)
 	next := cursor{snapshotID: snapshot.ID, requestHash: hashRequest(program, times, page)}
 	if request.Cursor != "" {
 		previous, err := decodeCursor(request.Cursor)

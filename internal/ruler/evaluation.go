@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/logql"
+	"github.com/epochstore/epochstore/internal/logql/syntax"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
@@ -164,12 +165,17 @@ func (e *evaluation) addSamples(result *ruleState, samples promql.Vector, previo
 }
 
 func (e *evaluation) runRuleQuery(ctx context.Context, rule *rulefile.Rule) (samples promql.Vector, err error) {
-	queryTime := e.getQueryTime()
 	if rule.LogQuery == nil {
-		return e.runPromQL(ctx, rule.Expr, queryTime)
+		return e.runPromQL(ctx, rule.Expr, e.getQueryTime())
 	}
+	return e.runLogQL(ctx, rule.LogQuery, e.getQueryTime())
+}
+
+func (e *evaluation) runLogQL(
+	ctx context.Context, logQuery *syntax.Query, queryTime time.Time,
+) (samples promql.Vector, err error) {
 	steps := logql.Steps{StartNanos: queryTime.UnixNano(), IntervalNanos: int64(time.Second), Count: 1}
-	err = e.options.LogQL.Evaluate(ctx, e.snapshot, rule.LogQuery, steps, true, func(result parser.Value) {
+	err = e.options.LogQL.Evaluate(ctx, e.snapshot, logQuery, steps, true, func(result parser.Value) {
 		samples = copySamples(result, queryTime)
 	})
 	return samples, err

@@ -35,6 +35,12 @@ func (e *evaluation) expandAlerts(
 		ExternalLabels: e.options.Config.ExternalLabels, ExternalURL: e.sender.externalURL, Time: e.time,
 		RunQuery: func(slotContext context.Context, text string, queryTime time.Time) (promql.Vector, error) {
 			defer admission.Suspend(slotContext).Resume()
+			// As in Loki, a template has the language of its rule. That of a log rule can still query metrics.
+			if rule.LogQuery != nil {
+				if parsed, err := rulefile.ParseLogQL(text, e.options.PromQL.GetParser()); err == nil {
+					return e.runLogQL(ctx, parsed.LogQuery, queryTime)
+				}
+			}
 			return e.runPromQL(ctx, text, queryTime)
 		},
 	}}

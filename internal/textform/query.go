@@ -3,7 +3,6 @@ package textform
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -61,24 +60,32 @@ func parseAggregate(text string) (client.Aggregate, error) {
 // TabulateRows returns the headings and the cells of the rows of request. aggregateNames has one heading per aggregate.
 func TabulateRows(request client.QueryRequest, aggregateNames []string, encodedRows []json.RawMessage) [][]string {
 	columns := defaultColumns[request.Signal]
+	isWildcard := len(request.GroupBy) > 0 && kernel.IsWildcardField(request.GroupBy[0])
 	switch {
-	case len(request.GroupBy) > 0 && kernel.IsWildcardField(request.GroupBy[0]):
-		columns = slices.Concat([]string{wildcardNameColumn, wildcardValueColumn}, aggregateNames)
+	case isWildcard:
+		columns = []string{wildcardNameColumn, wildcardValueColumn}
 	case request.Step != "":
-		columns = slices.Concat([]string{"time"}, request.GroupBy, aggregateNames)
+		columns = slices.Concat([]string{"time"}, request.GroupBy)
 	case len(aggregateNames) > 0:
-		columns = slices.Concat(request.GroupBy, aggregateNames)
+		columns = request.GroupBy
 	case len(request.Fields) > 0:
 		columns = request.Fields
 	}
-	table := [][]string{columns}
+	table := [][]string{slices.Concat(columns, aggregateNames)}
 	for _, rowJSON := range encodedRows {
-		fields := flattenRow(rowJSON, aggregateNames)
-		cells := make([]string, len(columns))
-		for index, column := range columns {
+		var values []json.RawMessage
+		if len(aggregateNames) > 0 {
+			values = listAggregateValues(rowJSON, request, isWildcard)
+		} else if fields := map[string]json.RawMessage{}; json.Unmarshal(rowJSON, &fields) == nil {
+			for _, column := range columns {
+				values = append(values, fields[column])
+			}
+		}
+		cells := make([]string, len(table[0]))
+		for index, value := range values[:min(len(values), len(cells))] {
 			// A string is printed without its quotes, and any other value as JSON.
-			if json.Unmarshal(fields[column], &cells[index]) != nil {
-				cells[index] = string(fields[column])
+			if json.Unmarshal(value, &cells[index]) != nil {
+				cells[index] = string(value)
 			}
 		}
 		table = append(table, cells)
@@ -86,22 +93,28 @@ func TabulateRows(request client.QueryRequest, aggregateNames []string, encodedR
 	return table
 }
 
-// flattenRow returns the fields of a record, or the time, group and named values of an aggregate row.
-func flattenRow(rowJSON json.RawMessage, aggregateNames []string) map[string]json.RawMessage {
-	var fields map[string]json.RawMessage
-	var aggregateRow struct {
+// listAggregateValues returns the time, group and values of an aggregate row by position, since their names can be equal.
+func listAggregateValues(rowJSON json.RawMessage, request client.QueryRequest, isWildcard bool) (values []json.RawMessage) {
+	var row struct {
+		Time   json.RawMessage
 		Group  map[string]json.RawMessage
 		Values []json.RawMessage
 	}
-	if json.Unmarshal(rowJSON, &fields) == nil && json.Unmarshal(rowJSON, &aggregateRow) == nil &&
-		len(aggregateRow.Values) == len(aggregateNames) {
-		for name, value := range aggregateRow.Group { // A wildcard's group has one field.
-			fields[wildcardNameColumn], fields[wildcardValueColumn] = kernel.AppendJSONString(nil, name), value
-		}
-		maps.Copy(fields, aggregateRow.Group)
-		for index, name := range aggregateNames {
-			fields[name] = aggregateRow.Values[index]
-		}
+	if json.Unmarshal(rowJSON, &row) != nil {
+		return nil
 	}
-	return fields
+	if isWildcard {
+		values = make([]json.RawMessage, 2)
+		for name, value := range row.Group { // It has one field.
+			values[0], values[1] = kernel.AppendJSONString(nil, name), value
+		}
+		return append(values, row.Values...)
+	}
+	if request.Step != "" {
+		values = append(values, row.Time)
+	}
+	for _, name := range request.GroupBy {
+		values = append(values, row.Group[name])
+	}
+	return append(values, row.Values...)
 }

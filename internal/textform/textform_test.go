@@ -1,6 +1,8 @@
 package textform
 
 import (
+	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,15 @@ func TestWarningNamesNoPlaceholderWatermark(t *testing.T) {
 		if actual := DescribeMissingRecords("lagging", coveredThrough); actual != expected {
 			t.Errorf("DescribeMissingRecords(covered_through=%s) = %q, expected %q", coveredThrough, actual, expected)
 		}
+	}
+}
+
+func TestGroupAndAggregateWithOneNameKeepTheirValues(t *testing.T) {
+	request := client.QueryRequest{Signal: client.Metrics, GroupBy: []string{"count", "host"}, Step: "1m"}
+	row := json.RawMessage(`{"time": "10:00", "group": {"count": 70, "host": "a"}, "values": [1]}`)
+	const expected = "[[time count host count] [10:00 70 a 1]]"
+	if actual := fmt.Sprint(TabulateRows(request, []string{"count"}, []json.RawMessage{row})); actual != expected {
+		t.Errorf("table=%s, expected %s", actual, expected)
 	}
 }
 

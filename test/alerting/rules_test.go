@@ -102,7 +102,11 @@ const queueRules = `groups:
     annotations: {summary: "{{ $labels.instance }} has {{ $value }} messages in {{ $externalLabels.region }}."}
   - {alert: AnyQueueFull, expr: "queue_depth:max > 50"}
   - {alert: StillFull, expr: "max_over_time(queue_depth{instance='late-1'}[2s]) > 50", for: 1h}
-  - {alert: Overflows, expr: 'sum by (service_name) (count_over_time({service_name=~".+"} |= "overflow" [2s])) > 0'}
+  - alert: Overflows
+    expr: 'sum by (service_name) (count_over_time({service_name=~".+"} |= "overflow" [2s])) > 0'
+    annotations:
+      log_series: '{{ query "sum(count_over_time({service_name=~\".+\"} |= \"overflow\" [1m]))" | len }}'
+      metric_series: '{{ query "max(queue_depth)" | len }}'
 `
 
 func TestLateDataResolvesNoAlert(t *testing.T) {
@@ -131,6 +135,10 @@ func TestLateDataResolvesNoAlert(t *testing.T) {
 	if first.Annotations["summary"] != "late-1 has 100 messages in south." ||
 		first.GeneratorURL != "https://store.example/#/alerts?search=QueueFull&tenant=payments" {
 		t.Errorf("alert=%#v has the wrong summary or link", first)
+	}
+	if texts := pages.waitForAlert(t, heldAlerts[2], commonmodel.AlertFiring).Annotations; texts["log_series"] != "1" ||
+		texts["metric_series"] != "1" {
+		t.Errorf("annotations=%v, expected one series from each query of the templates", texts)
 	}
 	findPendingAlert := func(minTime time.Time) client.Alert {
 		alerts := waitForEvaluation(t, store, minTime)[1].Rules[2].Alerts

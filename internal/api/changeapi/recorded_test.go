@@ -56,7 +56,7 @@ var datedCases = []struct {
 	{
 		name: "request logs neither hide nor date a recorded release",
 		addLogs: func(b *logBuilder) {
-			b.addRequestLogs(10, "release of account hold committed", "hold")
+			b.addRequestLogs(14, "release of account hold committed", "hold")
 			b.addDeclared(1105, "release", "5.29.0", "release 5.29.0", "ledger")
 		},
 		expected: "1105 release 5.29.0 [ledger] []",

@@ -28,7 +28,7 @@ type Attempt struct {
 // Session is the result of a sign-in.
 type Session struct {
 	User         User
-	IDToken      string
+	IDToken      string // Or the JWT access token of a renewal that has none.
 	RefreshToken string // Empty if the provider issues none.
 }
 
@@ -152,6 +152,16 @@ func classifyTokenError(err error, grant string) error {
 // openSession checks the ID token of a token response. expectedNonce is empty for a renewal.
 func (p *Provider) openSession(ctx context.Context, tokens *oauth2.Token, expectedNonce string) (Session, error) {
 	idToken, _ := tokens.Extra("id_token").(string)
+	if idToken == "" && expectedNonce == "" { // Section 12.2 of OpenID Connect Core lets a renewal omit it.
+		user, err := p.Verify(ctx, tokens.AccessToken)
+		if model.HasCode(err, model.CodeUnauthenticated) {
+			return Session{}, model.Errorf(model.CodeUnauthenticated,
+				"the identity provider has renewed the session without an id_token, and with an unusable access_token: %v", err)
+		} else if err != nil {
+			return Session{}, err
+		}
+		return Session{User: user, IDToken: tokens.AccessToken, RefreshToken: tokens.RefreshToken}, nil
+	}
 	if idToken == "" {
 		return Session{}, model.Errorf(model.CodeUnauthenticated, "the identity provider has returned no id_token")
 	}

@@ -18,7 +18,7 @@ import (
 // string, []byte, []int64 (IntList), []any, map[string]any, nil (an empty Nested value) and block.Value.
 //
 // These keys form the origin instead of a column: "service", "version", "host", "source", "scope",
-// "scope_version" and "resource.<key>".
+// "scope_version", "scope.<key>" and "resource.<key>".
 // For metrics, these form the series: "name", "unit", "kind" (block.MetricKind), "temporality" (block.Temporality),
 // "monotonic", "remote_write", "bounds" ([]float64) and "attr.<key>".
 // A log's template defaults to that of its string body.
@@ -60,6 +60,8 @@ func convertRow(signal model.Signal, row Row) map[string]block.Value {
 			scope = wire.AppendDelimitedField(scope, 1, value.(string))
 		case key == "scope_version":
 			scope = wire.AppendDelimitedField(scope, 2, value.(string))
+		case strings.HasPrefix(key, "scope."):
+			scope = block.AppendKeyValue(scope, 3, strings.TrimPrefix(key, "scope."), NewValue(value))
 		case resourceKeys[key] != "":
 			resource = block.AppendKeyValue(resource, 1, resourceKeys[key], NewValue(value))
 		case strings.HasPrefix(key, "resource."):

@@ -2,6 +2,8 @@ package kernel
 
 import (
 	"bytes"
+	"math"
+	"math/big"
 	"slices"
 )
 
@@ -23,7 +25,12 @@ func (t *Table) listRankedGroups(page Page) (groups []uint32, nextKey []byte) {
 			continue
 		}
 		value := state.getResult(group, t.aggregation.Measures[measureIndex].Quantile)
-		t.key = append(encodeRank(t.key, value, page.Descending), groupKey...)
+		var residue []byte
+		if state.Op == OpSum && math.Abs(value.toFloat()) >= 1<<63 && !page.RanksRoundedSums {
+			value = newFloatNumber(value.toFloat())
+			residue = encodeResidue(state.sums[group].GetBigInt(), value.toFloat())
+		}
+		t.key = append(encodeRank(t.key, value, residue, page.Descending), groupKey...)
 		bound, hasBound := first.GetBound()
 		if bytes.Compare(t.key, page.AfterKey) > 0 && (!hasBound || bytes.Compare(t.key, bound.key) < 0) {
 			first.Add(rankedGroup{group, slices.Clone(t.key)})
@@ -39,12 +46,23 @@ func (t *Table) listRankedGroups(page Page) (groups []uint32, nextKey []byte) {
 	return groups, nextKey
 }
 
+// encodeResidue returns bytes of a fixed length that ascend with sum - roundedSum. sum is nil if it is no integer.
+func encodeResidue(sum *big.Int, roundedSum float64) []byte {
+	const sizeBytes = 10 // The rounding error of an integer of 128 bits is below 2^75.
+	residue := new(big.Int).Lsh(big.NewInt(1), 8*sizeBytes-1)
+	if sum != nil {
+		rounded, _ := big.NewFloat(roundedSum).Int(nil)
+		residue.Add(residue, sum).Sub(residue, rounded)
+	}
+	return residue.FillBytes(make([]byte, sizeBytes))
+}
+
 // encodeRank overwrites buffer with bytes that ascend in the order of the result.
-func encodeRank(buffer []byte, value number, isDescending bool) []byte {
+func encodeRank(buffer []byte, value number, residue []byte, isDescending bool) []byte {
 	if value.isNaN() {
 		return append(buffer[:0], 1)
 	}
-	buffer = appendKeyNumber(append(buffer[:0], 0), value)
+	buffer = append(appendKeyNumber(append(buffer[:0], 0), value), residue...)
 	for index := 1; isDescending && index < len(buffer); index++ {
 		buffer[index] = ^buffer[index]
 	}

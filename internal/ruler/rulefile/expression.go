@@ -106,7 +106,8 @@ func sumRanges(nodes []parser.Node) (total time.Duration) {
 	return total
 }
 
-func parseLogQL(text string, promQL parser.Parser) (Expression, error) {
+// ParseLogQL parses text as a metric query of LogQL.
+func ParseLogQL(text string, promQL parser.Parser) (Expression, error) {
 	query, err := syntax.Parse(text)
 	if err != nil {
 		return Expression{}, err
@@ -142,10 +143,10 @@ func ParseExpression(text string, promQL parser.Parser) (Expression, error) {
 	if result, err := parsePromQL(text, promQL); err == nil {
 		return result, nil
 	}
-	return parseLogQL(text, promQL)
+	return ParseLogQL(text, promQL)
 }
 
-var parsersByLanguage = map[string]func(string, parser.Parser) (Expression, error){PromQL: parsePromQL, LogQL: parseLogQL}
+var parsersByLanguage = map[string]func(string, parser.Parser) (Expression, error){PromQL: parsePromQL, LogQL: ParseLogQL}
 
 // parseExpressions gives an expression that is valid in both languages, or in neither, that of the file's other rules.
 func (p *fileParser) parseExpressions(language string, promQL parser.Parser) {
@@ -160,7 +161,7 @@ func (p *fileParser) parseExpressions(language string, promQL parser.Parser) {
 		} else if _, promQLErr := parsePromQL(rule.Expr, promQL); promQLErr == nil {
 			err = fmt.Errorf("the expression is valid PromQL and valid LogQL; set the language to %s or %s", PromQL, LogQL)
 		} else {
-			_, logQLErr := parseLogQL(rule.Expr, promQL)
+			_, logQLErr := ParseLogQL(rule.Expr, promQL)
 			err = fmt.Errorf("as PromQL: %w; as LogQL: %w", promQLErr, logQLErr)
 		}
 		if err != nil {
@@ -174,7 +175,7 @@ func (p *fileParser) detectLanguages(promQL parser.Parser) (undecided []*Rule, f
 	isUsed := map[string]bool{}
 	for _, rule := range p.rules {
 		asPromQL, promQLErr := parsePromQL(rule.Expr, promQL)
-		asLogQL, logQLErr := parseLogQL(rule.Expr, promQL)
+		asLogQL, logQLErr := ParseLogQL(rule.Expr, promQL)
 		switch {
 		case promQLErr == nil && len(asPromQL.Selectors) == 0:
 			rule.Expression = asPromQL

@@ -27,12 +27,14 @@ const ClientID = "epochstore"
 // Claims are the payload of a token. A nil value removes a default claim.
 type Claims = map[string]any
 
-// Provider accepts each code and each refresh token once.
+// Provider accepts each code and each refresh token once. It requires PKCE, also for the device grant.
 type Provider struct {
-	URL                string
-	IsDown             atomic.Bool
-	KeySetRequestCount atomic.Int64
-	RenewalCount       atomic.Int64
+	URL    string
+	IsDown atomic.Bool
+	// OmitsRenewedIDToken makes a renewal return the claims in its access token instead.
+	OmitsRenewedIDToken atomic.Bool
+	KeySetRequestCount  atomic.Int64
+	RenewalCount        atomic.Int64
 
 	key  atomic.Pointer[jose.JSONWebKey]
 	user atomic.Pointer[Claims]
@@ -67,9 +69,10 @@ func Start(t testing.TB) *Provider {
 		response := url.Values{"code": {p.addGrant(request.URL.Query())}, "state": {request.FormValue("state")}}
 		http.Redirect(writer, request, request.FormValue("redirect_uri")+"?"+response.Encode(), http.StatusFound)
 	})
-	mux.HandleFunc("/device", func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("/device", func(writer http.ResponseWriter, request *http.Request) {
+		code := p.addGrant(url.Values{"code_challenge": {request.FormValue("code_challenge")}})
 		writeJSON(writer, http.StatusOK, Claims{
-			"device_code": p.addGrant(nil), "user_code": "ABCD", "verification_uri": p.URL, "expires_in": 600, "interval": 1,
+			"device_code": code, "user_code": "ABCD", "verification_uri": p.URL, "expires_in": 600, "interval": 1,
 		})
 	})
 	mux.HandleFunc("/revoke", func(_ http.ResponseWriter, request *http.Request) { p.grants.Delete(request.FormValue("token")) })
@@ -90,6 +93,9 @@ func (p *Provider) addGrant(parameters url.Values) string {
 	p.grants.Store(grant, parameters)
 	return grant
 }
+
+// IssueRefreshToken returns a refresh token of the user.
+func (p *Provider) IssueRefreshToken() string { return p.addGrant(nil) }
 
 // CountGrants returns the number of codes and refresh tokens that are valid.
 func (p *Provider) CountGrants() (grantCount int) {
@@ -115,9 +121,14 @@ func (p *Provider) redeemGrant(writer http.ResponseWriter, request *http.Request
 	}
 	claims := Claims{"nonce": parameters.Get("nonce")}
 	maps.Copy(claims, *p.user.Load())
-	writeJSON(writer, http.StatusOK, Claims{
+	tokens := Claims{
 		"access_token": "opaque", "token_type": "Bearer", "id_token": p.SignToken(claims), "refresh_token": p.addGrant(nil),
-	})
+	}
+	if request.FormValue("refresh_token") != "" && p.OmitsRenewedIDToken.Load() {
+		tokens["access_token"] = tokens["id_token"]
+		delete(tokens, "id_token")
+	}
+	writeJSON(writer, http.StatusOK, tokens)
 }
 
 // SetUser sets the claims of the ID tokens of later sign-ins and renewals.

@@ -1,0 +1,15 @@
+# A pushed trace ID of 64 bits linked no trace
+
+Status: fixed
+
+**Found by** an independent model tester (`public_reports_0_5_0`).
+
+**Symptom.** A line with 16 digits as its `trace_id` was not among the logs of its trace.
+
+**Cause.** The encoder needed 32 digits.
+
+**Fix.** It pads the ID, and keeps the attribute. LogQL shows the ID as it was sent.
+
+**Cost.** Until `finalize-upgrade`, LogQL shows the sent form of a new line as `trace_id_extracted`. A retry of such a push without an ID that reaches both releases is stored twice.
+
+**Test.** `TestLokiMetadataIsStoredAsAFieldOrAnAttribute`.
