@@ -42,6 +42,7 @@ func TestPeopleShareAnIncidentPage(t *testing.T) {
 	b.clickElement("button", "Export Markdown")
 	b.waitUntil(`window.exported?.includes("**Confirmed:** The canary")`)
 
+	testNoteDraft(b)
 	b.followLink("a", "Charts and evidence")
 	b.clickElement("summary", "Add to an incident")
 	b.submitForm("Add the report", map[string]string{"id": "1"})
@@ -51,4 +52,24 @@ func TestPeopleShareAnIncidentPage(t *testing.T) {
 	b.open("incidents")
 	b.submitForm("Open an incident", map[string]string{"title": "Refunds are slow"})
 	b.expectText("h1", "Incident 2: Refunds are slow")
+}
+
+// testNoteDraft checks that a note of two lines survives another view, a reload and a request without a response.
+func testNoteDraft(b *browser) {
+	const field, note = `document.querySelector("[name=note]")`, `"First line\nSecond line"`
+	b.waitUntil(`Object.assign(` + field + `, {value: ` + note + `}).dispatchEvent(new Event("input", {bubbles: true}))`)
+	b.followLink("a", "Charts and evidence")
+	b.waitUntil(`!history.back()`)
+	b.waitUntil(field + `?.value === ` + note)
+	b.open("incidents/1")
+	b.waitUntil(field + `?.value === ` + note)
+
+	// The first request is stored, but its response never arrives.
+	b.waitUntil(`(window.sendFetch = fetch, window.fetch = (url, options) => options?.method !== "PATCH" ? sendFetch(url, options) :
+		(window.fetch = sendFetch, sendFetch(url, options).then(() => new Promise(() => {}))))`)
+	b.clickElement("button.primary", "Update")
+	b.followLink(".form-status button", "Retry")
+	b.expectText(".event", "Second line")
+	b.waitUntil(`[...document.querySelectorAll(".event")].filter((event) => event.innerText.includes(` + note + `)).length === 1`)
+	b.waitUntil(field + `.value === ""`)
 }

@@ -1,5 +1,6 @@
 import { APIError, keyStorageName, sendOnce, sendRequest, validateInput } from "./api.js";
 import { createBox, createButton, createCard, createLink, createNote, createToolbar } from "./dom.js";
+import { discardDrafts } from "./drafts.js";
 import { createField, createForm, createInput } from "./forms.js";
 import { buildLink, getTenant, openLink } from "./links.js";
 import { createAsyncBox, createErrorState } from "./loading.js";
@@ -89,6 +90,7 @@ export function renderAccess(parameters) {
 }
 
 function forgetKey() {
+  discardDrafts();
   sessionStorage.removeItem(keyStorageName);
   openLink("#/access");
 }

@@ -39,7 +39,7 @@ export function createForm(fields, submitLabel, getLink) {
   const form = createElement("form", { noValidate: true }, fields, submitButton, status);
   /** @param {Record<string, string>} messages */
   const showMessages = (messages) => {
-    for (const input of form.querySelectorAll("input")) {
+    for (const input of [...form.querySelectorAll("input"), ...form.querySelectorAll("textarea")]) {
       if (!input.name) continue;
       input.ariaInvalid = String(input.name in messages);
       input.closest(".field")?.querySelector(".field-error")?.replaceChildren(messages[input.name] ?? "");
@@ -49,7 +49,7 @@ export function createForm(fields, submitLabel, getLink) {
     event.preventDefault();
     const values = Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
     showMessages({});
-    status.replaceChildren(createLoadingState());
+    status.replaceChildren(createLoadingState(() => form.requestSubmit()));
     try {
       const link = await getLink(values);
       if (form.isConnected) openLink(link);

@@ -3,9 +3,10 @@ import {
   createBadge, createBox, createButton, createCard, createElement, createLink, createNote, createPager, createSection,
   createTable, createToolbar,
 } from "./dom.js";
+import { attachDraft } from "./drafts.js";
 import { formatQuantity, formatTime } from "./format.js";
 import { createField, createForm, createInput, createSelect } from "./forms.js";
-import { buildLink, formatParameters } from "./links.js";
+import { buildLink, formatParameters, getTenant } from "./links.js";
 import { createAsyncBox, createLiveBox } from "./loading.js";
 
 const pageSize = 50;
@@ -24,17 +25,19 @@ async function fetchIncidents(before) {
  * @param {string} submitLabel @param {Record<string, string>} [fixedValues] @returns {HTMLFormElement}
  */
 function createUpdateForm(fields, submitLabel, fixedValues) {
-  let [requestID, lastText] = ["", ""];
-  return createForm(fields, submitLabel, async (values) => {
+  const form = createForm(fields, submitLabel, async (values) => {
     const { id, author = localStorage.getItem(authorStorageName) ?? "", ...changes } = { ...fixedValues, ...values };
     if (!Object.values(changes).some(Boolean)) throw new InputError({ [id ? "note" : "title"]: "Enter a text." });
     localStorage.setItem(authorStorageName, author);
-    const text = JSON.stringify(values);
-    if (text !== lastText) [requestID, lastText] = [crypto.getRandomValues(new Uint32Array(3)).join("-"), text];
+    const requestID = draft.getRequestID();
     const response = await sendRequest(id ? `api/v1/incidents/${encodeURIComponent(id)}` : "api/v1/incidents",
       { method: id ? "PATCH" : "POST", body: { ...changes, author, request_id: requestID } });
-    return buildLink(`incidents/${(await response.json()).id}`);
+    const incident = await response.json();
+    draft.discardIfSent(requestID);
+    return buildLink(`incidents/${incident.id}`);
   });
+  const draft = attachDraft(form, JSON.stringify([getTenant(), submitLabel, fixedValues]));
+  return form;
 }
 
 /** @param {string} report @returns {HTMLElement} A form that adds the investigation to an incident. */
@@ -143,7 +146,8 @@ async function loadIncident(id) {
 /** @param {string} id @returns {Child} The form is outside of the live box, whose refresh would discard a draft. */
 export function renderIncident(id) {
   const fields = [
-    createField("Note", createInput("note", {})), createField("Confirmed cause", createInput("confirmed_cause", {})),
+    createField("Note", createElement("textarea", { name: "note", rows: 2 })),
+    createField("Confirmed cause", createInput("confirmed_cause", {})),
     createBox("line-break"),
     createBox("author", createField("Your name", createInput("author", { author: localStorage.getItem(authorStorageName) ?? "" }))),
     createField("Title", createInput("title", {}, "unchanged")),

@@ -21,12 +21,12 @@ export function createErrorState(error, retry = reloadView) {
   return createElement("div", { className: "state error", role: "alert" }, message, remedy);
 }
 
-/** @returns {HTMLElement} */
-export function createLoadingState() {
+/** @param {() => void} [retry] @returns {HTMLElement} */
+export function createLoadingState(retry = reloadView) {
   const state = createBox("state loading", "Loading…");
   const hint = `The node ${location.host} has not responded yet. The request is large, or the node is overloaded or ` +
     "frozen. Every node serves this page.";
-  setTimeout(() => state.append(createElement("p", {}, hint), createButton("Retry", reloadView)), slowResponseMillis);
+  setTimeout(() => state.append(createElement("p", {}, hint), createButton("Retry", retry)), slowResponseMillis);
   return state;
 }
 
