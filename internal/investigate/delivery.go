@@ -27,6 +27,8 @@ func convertCoverage(coverages []coverage.Coverage, services []string) map[strin
 				progress := result[service]
 				progress.IsIncomplete[signalCoverage.Signal] = true
 				progress.DeliveredThrough[signalCoverage.Signal] = signalCoverage.DeliveredThrough
+				progress.CoveredThrough[signalCoverage.Signal] = min(signalCoverage.CoveredThrough,
+					signalCoverage.DeliveredThrough)
 				result[service] = progress
 			}
 		}

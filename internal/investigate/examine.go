@@ -50,15 +50,21 @@ func (r reader) findSymptoms(
 	getMetricTraffic := sync.OnceValue(func() changepoint.Series {
 		return metrics.FindTraffic(timeline, rollups.Service, rollups.HealthMetrics)
 	})
-	spans := metrics.SpanExtent{HasRequests: detect.HasRequests(timeline, rollups)}
-	spans.HasAllRequests = spans.HasRequests && detect.HasAllRequests(timeline, rollups, getMetricTraffic())
+	progress := task.Progress[rollups.Service]
+	metricContext := metrics.Context{
+		HasRequests:    detect.HasRequests(timeline, rollups),
+		UncoveredCells: progress.FindUncoveredCells(timeline, model.Metrics),
+	}
+	metricContext.HasAllRequests = metricContext.HasRequests &&
+		detect.HasAllRequests(timeline, rollups, getMetricTraffic())
 	input := detect.Input{
-		Timeline: timeline, Summary: rollups, Progress: task.Progress[rollups.Service],
+		Timeline: timeline, Summary: rollups, Progress: progress,
 		MinEvidence: task.MinEvidence,
 		ObservedTimes: model.TimeRange{
 			Start: cmp.Or(task.ObservedFromNanos, math.MaxInt64), End: r.snapshot.Epoch.SealedAt,
 		},
-		MetricSymptoms: append(metrics.FindSymptomsBesideSpans(timeline, rollups.Service, rollups.HealthMetrics, spans),
+		MetricSymptoms: append(metrics.FindSymptomsInContext(timeline, rollups.Service, rollups.HealthMetrics,
+			metricContext),
 			metrics.FindNamedSymptoms(timeline, rollups.Service, rollups.Metrics, task.Change)...),
 		GetMetricTraffic: getMetricTraffic,
 	}

@@ -124,10 +124,11 @@ func (a *queueStage) weighQueueRecurrences(ctx context.Context) error {
 			return err
 		}
 		deliveries, err := a.readEarlierDeliveries(ctx, symptom.Service, times)
-		if shift := localize.ScanDelays(a.scope.Timeline, deliveries, 1); isRecurring[symptom.Service] || shift.CanBeChronic &&
-			slices.ContainsFunc(deliveries, func(earlier localize.Delivery) bool {
-				return earlier.Consumer.EndNanos < times.Start-minute && float64(2*earlier.GetDelay()) > symptom.Current*1e6
-			}) {
+		isEarlierBacklog := func(earlier localize.Delivery) bool {
+			return earlier.Consumer.EndNanos < times.Start-minute && float64(2*earlier.GetDelay()) > symptom.Current*1e6
+		}
+		shift, _ := localize.ScanDelays(a.scope.Timeline, deliveries, 1)
+		if isRecurring[symptom.Service] || shift.CanBeChronic && slices.ContainsFunc(deliveries, isEarlierBacklog) {
 			symptom.WeighRecurrences(1)
 		}
 		return err

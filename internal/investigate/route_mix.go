@@ -7,8 +7,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -23,11 +25,13 @@ var routeFields = []string{
 func hasRouteMix(symptom *detect.Symptom) bool {
 	isLatency := symptom.Kind == detect.Latency && symptom.Measure == detect.MeasureObservationMean
 	isLoss := symptom.Kind == detect.Throughput && symptom.Measure == detect.MeasureRate && symptom.Current > 0
-	return (isLatency || isLoss) && !symptom.IsOfBusiestInstance && !symptom.IsProvisional && !symptom.IsOutbound
+	isShare := symptom.Measure == detect.MeasureShare && symptom.Signal == model.Metrics && !symptom.IsOutcome()
+	return (isLatency || isLoss || isShare) &&
+		!symptom.IsOfBusiestInstance && !symptom.IsProvisional && !symptom.IsOutbound
 }
 
-// weighRouteMix discounts the part of a mean latency, or of a lost rate, in a metric that the shares of its routes
-// account for. The rollups have only the sum of the routes.
+// weighRouteMix discounts the part of a mean latency, of a share, or of a lost rate, in a metric that the shares of its
+// routes account for. The rollups have only the sum of the routes.
 func (a *verificationStage) weighRouteMix(ctx context.Context, symptom *detect.Symptom) error {
 	if !hasRouteMix(symptom) {
 		return nil
@@ -74,10 +78,22 @@ func computeProbeShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 	return (probeRates[0] - probeRates[1]) / (rates[0] - rates[1])
 }
 
-// computeRouteShare returns the share of the rise of a mean duration that is due to more requests of slow routes. It
-// returns 0 if a route has clearly become slower itself.
-func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float64 {
+// hasWorseRoute reports whether the mean duration or the share of one route has clearly risen.
+func hasWorseRoute(symptom *detect.Symptom, baseline, current changepoint.Sample) bool {
 	const maxRouteRatio, minZ = 1.35, 4
+	if symptom.Kind != detect.Latency {
+		return detect.HasMoreFailures(baseline, current)
+	}
+	// The deviation of a duration is taken to be its mean.
+	relativeError := math.Sqrt(1/current.Weight + 1/baseline.Weight)
+	return current.GetLevel() > baseline.GetLevel()*(maxRouteRatio+float64(minZ*relativeError))
+}
+
+// computeRouteShare returns the share of the rise of a mean duration or a share that is due to more requests of slow or
+// failing routes. It returns 0 if a route has clearly become worse itself, or if those requests displace the usual
+// ones.
+func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float64 {
+	symptom := queries[0].Symptom
 	rowsByRoute := [len(queries)]map[string][]query.Row{{}, {}}
 	for window := range rows {
 		for _, row := range rows[window] {
@@ -89,19 +105,37 @@ func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 	currentMean, currentCount := queries[1].ComputeLevel(rows[1])
 	// Probes do not show how long other requests take.
 	requestMean, requestCount := queries[0].ComputeLevel(slices.DeleteFunc(slices.Clone(rows[0]), isProbeRow))
-	var expectedMean float64
+	var expectedMean, newRise, newShare float64
 	for _, route := range slices.Sorted(maps.Keys(rowsByRoute[1])) {
 		currentRouteMean, count := queries[1].ComputeLevel(rowsByRoute[1][route])
 		routeMean, baselineCount := queries[0].ComputeLevel(rowsByRoute[0][route])
-		if baselineCount == 0 {
-			routeMean = requestMean
-			if requestCount == 0 || len(rowsByRoute[1]) > len(rowsByRoute[0]) && detect.IsNewOperation(count/currentCount, usualCount) {
+		switch {
+		case count == 0:
+			continue
+		case baselineCount == 0 && requestCount == 0:
+			if routeMean = usualMean; symptom.Kind == detect.Latency {
 				routeMean = currentRouteMean
 			}
-		} else if currentRouteMean > routeMean*(maxRouteRatio+float64(minZ*math.Sqrt(1/count+1/baselineCount))) {
-			return 0 // The deviation of a duration is taken to be its mean.
+		case baselineCount == 0:
+			routeMean = requestMean
+			if len(rowsByRoute[1]) > len(rowsByRoute[0]) && detect.IsNewOperation(count/currentCount, usualCount) {
+				newRise, newShare = newRise+(currentRouteMean-routeMean)*count/currentCount, newShare+count/currentCount
+			}
+		case hasWorseRoute(symptom, changepoint.Sample{Sum: routeMean * baselineCount, Weight: baselineCount},
+			changepoint.Sample{Sum: currentRouteMean * count, Weight: count}):
+			return 0
 		}
 		expectedMean += routeMean * count / currentCount
+	}
+	getRate := func(window int, count float64) float64 {
+		return count / float64(queries[window].Times.End-queries[window].Times.Start)
+	}
+	demandRatio := getRate(1, currentCount) / getRate(0, usualCount)
+	switch {
+	case symptom.Kind != detect.Latency && detect.HaveDisplacedSuccesses(usualMean, currentMean, demandRatio):
+		return 0
+	case symptom.Kind == detect.Latency && !detect.HaveDisplacedOperations(newShare, demandRatio):
+		expectedMean += newRise // A new route can take any time, but should not fail.
 	}
 	return (expectedMean - usualMean) / (currentMean - usualMean)
 }

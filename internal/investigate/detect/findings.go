@@ -90,6 +90,17 @@ type Progress struct {
 	IsIncomplete [model.SignalCount]bool `cbor:"1,keyasint"`
 	// DeliveredThrough is the time after which the absence of records of an incomplete signal means nothing.
 	DeliveredThrough [model.SignalCount]int64 `cbor:"2,keyasint"`
+	// CoveredThrough is the time after which some records can still arrive, although later ones of their source have.
+	CoveredThrough [model.SignalCount]int64 `cbor:"3,keyasint"`
+}
+
+// FindUncoveredCells returns the last cells of timeline, in which records of signal can be missing.
+func (p *Progress) FindUncoveredCells(timeline *changepoint.Timeline, signal model.Signal) changepoint.Interval {
+	if !p.IsIncomplete[signal] {
+		return changepoint.Interval{}
+	}
+	all := changepoint.Interval{End: len(timeline.Cells)}
+	return changepoint.Interval{First: timeline.FindCell(all, p.CoveredThrough[signal]), End: all.End}
 }
 
 // FindWorstDegradation returns the most severe symptom other than a saturated resource, or nil.
@@ -392,7 +403,7 @@ func (d *detector) limitSearch(test changepoint.Test, seriesCount int) changepoi
 
 // addSymptom records symptom with shift, and reports whether that is significant.
 func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSeverity float64) bool {
-	if shift.Effect <= 0 || !d.verifyOngoing(&symptom, &shift) {
+	if d.discountLateHosts(&symptom, &shift); shift.Effect <= 0 || !d.verifyOngoing(&symptom, &shift) {
 		return false
 	}
 	if !symptom.NeedsOnset {

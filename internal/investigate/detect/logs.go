@@ -74,29 +74,40 @@ func (d *detector) scanLogRate(test changepoint.Test, getCount func(cell int) in
 		return float64(count), exposure.seconds
 	}), test)
 	if shift.Effect > 0 {
-		expectedRate := shift.Baseline * d.measureDemandRatio(&shift)
-		if shift.Discount(expectedRate); shift.Current < shareRatio*expectedRate { // A few sampled requests give a rough ratio.
-			shift.Discount(shift.Current)
-		}
+		DiscountDemand(&shift, d.measureDemandRatio(&shift))
 	}
 	return shift
 }
 
-// measureDemandRatio returns the rate of the requests during shift, relative to its baseline. Without spans or request
-// counters, the informational records stand for the requests.
-func (d *detector) measureDemandRatio(shift *changepoint.Shift) float64 {
-	hasRequests := hasSpans(d.requests)
-	if !hasRequests {
-		if rates := d.GetMetricTraffic(); rates != nil {
-			return rates.ComputeRatio(shift)
+// DiscountDemand removes from shift, the rise of a rate of errors, the part that demandRatio times the requests account
+// for.
+func DiscountDemand(shift *changepoint.Shift, demandRatio float64) {
+	expectedRate := shift.Baseline * demandRatio
+	shift.Discount(expectedRate)
+	if shift.Current < shareRatio*expectedRate { // A few sampled requests give a rough ratio.
+		shift.Discount(shift.Current)
+	}
+}
+
+// measureDemandRatio returns the rate of the requests during shift, relative to its baseline. If spans do not count
+// them, or can be late, request counters do, or else the informational records.
+func (d *detector) measureDemandRatio(shift *changepoint.Shift) (ratio float64) {
+	if hasSpans(d.requests) {
+		ratio = d.fillSeries(func(cell int) (float64, float64) {
+			return d.requests[cell].GetAdjustedCount(), d.logExposures[cell].seconds
+		}).ComputeRatio(shift)
+		if shift.Cells.IsEmpty() || d.isDelivered(model.Traces, shift.Cells.End-1) {
+			return ratio
 		}
 	}
-	return d.fillSeries(func(cell int) (float64, float64) {
-		if activity := &d.Summary.Activity[cell]; !hasRequests {
+	rates := d.GetMetricTraffic()
+	if rates == nil {
+		rates = d.fillSeries(func(cell int) (float64, float64) {
+			activity := &d.Summary.Activity[cell]
 			return float64(activity.LogCount - activity.WarningLogCount - activity.ErrorLogCount), d.logExposures[cell].seconds
-		}
-		return d.requests[cell].GetAdjustedCount(), d.logExposures[cell].seconds
-	}).ComputeRatio(shift)
+		})
+	}
+	return max(ratio, rates.ComputeRatio(shift))
 }
 
 // canBeReworded reports whether a version has appeared since the baseline of shift, which is that of a template, and

@@ -5,9 +5,10 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// Rollout is a version that appeared after another.
+// Rollout is a version that appeared after another of the same signal. Each signal of a process can have its own.
 type Rollout struct {
 	Version string `cbor:"1,keyasint"`
 	// Times is the first cell with a record of the version.
@@ -17,11 +18,13 @@ type Rollout struct {
 	// OthersEnd is the end of the last cell with a record of a version that preceded it, and End that of its own.
 	OthersEnd int64 `cbor:"4,keyasint,omitempty"`
 	End       int64 `cbor:"5,keyasint,omitempty"`
+	// LacksRequests means that no request span has the version. The spans of its processes can have another.
+	LacksRequests bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (d *detector) findRollouts() {
 	var versions []string
-	firstCells, endCells, earliestCell := map[string]int{}, map[string]int{}, len(d.series)
+	firstCells, endCells, totals := map[string]int{}, map[string]int{}, map[string]summary.InstanceCell{}
 	for _, instance := range d.Summary.Instances {
 		cell := instance.FirstCell
 		if instance.Version == "" {
@@ -33,7 +36,15 @@ func (d *detector) findRollouts() {
 		} else {
 			versions = append(versions, instance.Version)
 		}
-		firstCells[instance.Version], earliestCell = cell, min(earliestCell, cell)
+		total := sumInstanceCells(&instance, changepoint.Interval{End: instance.EndCell})
+		total.Add(new(totals[instance.Version]))
+		firstCells[instance.Version], totals[instance.Version] = cell, total
+	}
+	// listOthers returns the versions that share a signal with version, and have started before the cell end.
+	listOthers := func(version string, end int) []string {
+		return slices.DeleteFunc(slices.Clone(versions), func(other string) bool {
+			return other == version || firstCells[other] >= end || !haveCommonSignal(totals[version], totals[other])
+		})
 	}
 	activity := d.fillSeries(func(cell int) (float64, float64) {
 		counts := d.getRecordCounts(cell)
@@ -41,27 +52,34 @@ func (d *detector) findRollouts() {
 	})
 	addRollout := func(version string, cell int, hasOnset bool) {
 		cells := d.Timeline.Cells
-		rollout := Rollout{Version: version, Times: cells[cell], HasOnset: hasOnset,
-			End: cells[endCells[version]-1].End}
-		for _, other := range versions {
-			if other != version && firstCells[other] < cell {
-				rollout.OthersEnd = max(rollout.OthersEnd, cells[endCells[other]-1].End)
-			}
+		rollout := Rollout{
+			Version: version, Times: cells[cell], HasOnset: hasOnset, End: cells[endCells[version]-1].End,
+			LacksRequests: totals[version].RequestCount == 0,
+		}
+		for _, other := range listOthers(version, cell) {
+			rollout.OthersEnd = max(rollout.OthersEnd, cells[endCells[other]-1].End)
 		}
 		d.findings.Rollouts = append(d.findings.Rollouts, rollout)
 	}
 	for _, version := range versions {
-		if cell := firstCells[version]; cell > earliestCell {
+		if cell := firstCells[version]; len(listOthers(version, cell)) > 0 {
 			addRollout(version, cell, d.Timeline.HasDataBefore(activity, cell))
 		}
 	}
 	for _, version := range versions {
-		if len(versions) > 1 && firstCells[version] == earliestCell {
+		if len(listOthers(version, len(d.series))) > 0 && len(listOthers(version, firstCells[version])) == 0 {
 			if shift := d.findPromotion(version); shift.IsSignificant() {
 				addRollout(version, shift.Cells.First, shift.HasOnset)
 			}
 		}
 	}
+}
+
+// haveCommonSignal is also true if a version has only spans other than requests, which the instances do not count.
+func haveCommonSignal(first, second summary.InstanceCell) bool {
+	return first == summary.InstanceCell{} || second == summary.InstanceCell{} ||
+		min(first.RequestCount, second.RequestCount)+min(first.LogCount, second.LogCount)+min(first.PointCount,
+			second.PointCount) > 0
 }
 
 // findPromotion returns the shift in which version, which has run from the start, takes over many more of the requests.

@@ -288,10 +288,9 @@ func (d *detector) estimateMixRise(spans *stratum, shift *changepoint.Shift, get
 		}
 	}
 	switch demandRatio := d.measureRateRatio(spans.cells, shift); {
-	case spans.Kind != Latency && computeUsualLoss((1-current.GetLevel())/(1-all.GetLevel()),
-		demandRatio) >= RejectionTest.MaxDifference:
+	case spans.Kind != Latency && HaveDisplacedSuccesses(all.GetLevel(), current.GetLevel(), demandRatio):
 		return 0
-	case spans.Kind == Latency && computeUsualLoss(1-newCount/current.Weight, demandRatio) < 1-1/partialLossRatio &&
+	case spans.Kind == Latency && !HaveDisplacedOperations(newCount/current.Weight, demandRatio) &&
 		!hasRetiredOperation(spans, shift):
 		rise += newRise // A new operation can take any time, but should not fail.
 	}

@@ -303,7 +303,18 @@ func (d *detector) examineSilence() {
 func AreAdditional(shift *changepoint.Shift, demandRatio float64) bool {
 	addedShare := float64(demandRatio*shift.Current) - shift.Baseline
 	return addedShare >= 1-1/partialLossRatio && 2*math.Abs(demandRatio-1-addedShare) < addedShare &&
-		computeUsualLoss((1-shift.Current)/(1-shift.Baseline), demandRatio) < RejectionTest.MaxDifference
+		!HaveDisplacedSuccesses(shift.Baseline, shift.Current, demandRatio)
+}
+
+// HaveDisplacedSuccesses reports whether the rise of a share of bad requests has cost many successful ones.
+func HaveDisplacedSuccesses(usualShare, currentShare, demandRatio float64) bool {
+	return computeUsualLoss((1-currentShare)/(1-usualShare), demandRatio) >= RejectionTest.MaxDifference
+}
+
+// HaveDisplacedOperations reports whether new operations, which have newShare of the requests, have replaced many
+// others.
+func HaveDisplacedOperations(newShare, demandRatio float64) bool {
+	return computeUsualLoss(1-newShare, demandRatio) >= 1-1/partialLossRatio
 }
 
 // computeUsualLoss returns the share of the usual requests that others have replaced. usualShareRatio is their share

@@ -119,6 +119,9 @@ func (p *proposal) compareVersions(service string, rollout *detect.Rollout) floa
 	if p.contrast.Service == service {
 		own, older = p.contrast.DivideVersions(rollout.Version)
 	}
+	if rollout.LacksRequests && own == (attribution.Counts{}) {
+		older = own // The versions of the compared records are those of another signal.
+	}
 	if older.Current.Weight == 0 && rollout.OthersEnd > p.GetOnset(p.symptom).End+maxDelay {
 		return -0.5 // Older versions have served too, and nothing has set them apart.
 	}

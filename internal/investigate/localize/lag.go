@@ -2,6 +2,7 @@ package localize
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // Delivery is the spans that sent and processed one message.
 type Delivery struct {
 	Producer, Consumer *callgraph.Span
-	Version            string // Of the consumer.
+	Version, Host      string // Of the consumer.
 }
 
 // GetDelay returns the time for which the message waited, in nanoseconds.
@@ -29,8 +30,9 @@ func JoinDeliveries(consumers, producers []*callgraph.Span) (deliveries []Delive
 	}
 	for _, consumer := range consumers {
 		if producer := producersByReference[consumer.GetProducer()]; producer != nil {
+			origin := consumer.GetOrigin()
 			deliveries = append(deliveries,
-				Delivery{producer.OmitAttributes(), consumer.OmitAttributes(), consumer.GetOrigin().Version})
+				Delivery{producer.OmitAttributes(), consumer.OmitAttributes(), origin.Version, origin.Host})
 		}
 	}
 	return deliveries
@@ -110,15 +112,23 @@ func (s *Scope) findDelayShift(
 	for _, delivery := range deliveries {
 		s.Graph.AddCall(delivery.Producer.Service, service)
 	}
-	shift := ScanDelays(timeline, deliveries, thresholdFactor)
-	findMedian := func(cells changepoint.Interval) Delivery {
-		return findMedianDelivery(slices.DeleteFunc(slices.Clone(deliveries), func(delivery Delivery) bool {
+	shift, deliveries := ScanDelays(timeline, deliveries, thresholdFactor)
+	selectDeliveries := func(cells changepoint.Interval) []Delivery {
+		return slices.DeleteFunc(slices.Clone(deliveries), func(delivery Delivery) bool {
 			return !timeline.GetTimes(cells).Contains(delivery.Consumer.EndNanos)
-		}))
+		})
 	}
-	if shift.IsSignificant() {
-		s.Deliveries[service] = [2]Delivery{findMedian(shift.BaselineCells), findMedian(shift.Cells)}
+	if !shift.IsSignificant() {
+		return shift
 	}
+	usual, current := findMedianDelivery(selectDeliveries(shift.BaselineCells)), selectDeliveries(shift.Cells)
+	quoted := findMedianDelivery(current)
+	isDelayed := func(delivery Delivery) bool { return delivery.IsDelayedBeyond(usual) }
+	if !isDelayed(quoted) && slices.ContainsFunc(current, isDelayed) {
+		quoted = findMedianDelivery(slices.DeleteFunc(current,
+			func(delivery Delivery) bool { return !isDelayed(delivery) }))
+	}
+	s.Deliveries[service] = [2]Delivery{usual, quoted}
 	return shift
 }
 
@@ -129,8 +139,32 @@ func (s *Scope) addDelaySymptom(service string, shift changepoint.Shift) *detect
 	})
 }
 
-// ScanDelays returns the rise of the delays of deliveries, by thresholdFactor times the usual margin.
-func ScanDelays(timeline *changepoint.Timeline, deliveries []Delivery, thresholdFactor float64) changepoint.Shift {
+// ScanDelays returns the rise of the delays of deliveries by thresholdFactor times the usual margin, and those that
+// have it: all, or else the ones of one operation, which names the topic, or of one host.
+func ScanDelays(
+	timeline *changepoint.Timeline, deliveries []Delivery, thresholdFactor float64,
+) (clearest changepoint.Shift, group []Delivery) {
+	if clearest, group = scanPooledDelays(timeline, deliveries, thresholdFactor), deliveries; clearest.IsSignificant() {
+		return clearest, group
+	}
+	groups := map[string][]Delivery{}
+	for _, delivery := range deliveries {
+		for _, key := range [...]string{"operation " + delivery.Consumer.Name, "host " + delivery.Host} {
+			groups[key] = append(groups[key], delivery)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		shift := scanPooledDelays(timeline, groups[key], thresholdFactor)
+		if shift.PayForSearch(len(groups)); shift.Effect >= 1 && shift.IsClearerThan(&clearest) {
+			clearest, group = shift, groups[key]
+		}
+	}
+	return clearest, group
+}
+
+func scanPooledDelays(
+	timeline *changepoint.Timeline, deliveries []Delivery, thresholdFactor float64,
+) changepoint.Shift {
 	levels := make(changepoint.Series, len(timeline.Cells))
 	for _, delivery := range deliveries {
 		delay := max(delivery.GetDelay(), int64(minDelay))

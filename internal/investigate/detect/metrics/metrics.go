@@ -24,15 +24,16 @@ const (
 
 // detector examines the metrics of one service.
 type detector struct {
-	timeline      *changepoint.Timeline
-	service       string
-	families      []*family
-	traffic       changepoint.Series // Requests per second, or nil.
-	trafficFamily *family
-	exposure      changepoint.Series // Of all families. It is nil until buildSparseRates needs it.
-	samples       changepoint.Series // The storage of the series.
-	symptoms      []detect.Symptom
-	familyStorage familyStorage
+	timeline       *changepoint.Timeline
+	service        string
+	families       []*family
+	traffic        changepoint.Series // Requests per second, or nil.
+	trafficFamily  *family
+	exposure       changepoint.Series // Of all families. It is nil until buildSparseRates needs it.
+	samples        changepoint.Series // The storage of the series.
+	symptoms       []detect.Symptom
+	familyStorage  familyStorage
+	uncoveredCells changepoint.Interval
 }
 
 var detectorPool = sync.Pool{New: func() any { return new(detector) }}
@@ -52,18 +53,23 @@ func (d *detector) release() {
 
 // FindSymptoms returns the degradation that series show, most severe first.
 func FindSymptoms(timeline *changepoint.Timeline, service string, series []summary.Metric) []detect.Symptom {
-	return FindSymptomsBesideSpans(timeline, service, series, SpanExtent{})
+	return FindSymptomsInContext(timeline, service, series, Context{})
 }
 
-// SpanExtent has the results of detect.HasRequests and detect.HasAllRequests for a service.
-type SpanExtent struct{ HasRequests, HasAllRequests bool }
+// Context is what the other signals and the coverage of a service show.
+type Context struct {
+	// HasRequests and HasAllRequests are the results of those functions of package detect.
+	HasRequests, HasAllRequests bool
+	UncoveredCells              changepoint.Interval // Of the metrics.
+}
 
-// FindSymptomsBesideSpans is FindSymptoms, but omits the latency and the throughput that the spans measure better.
-func FindSymptomsBesideSpans(
-	timeline *changepoint.Timeline, service string, series []summary.Metric, spans SpanExtent,
+// FindSymptomsInContext is FindSymptoms, but omits the latency and the throughput that the spans measure better.
+func FindSymptomsInContext(
+	timeline *changepoint.Timeline, service string, series []summary.Metric, context Context,
 ) []detect.Symptom {
 	d := acquireDetector(timeline, service, series)
 	defer d.release()
+	d.uncoveredCells = context.UncoveredCells
 	for _, f := range d.families {
 		switch f.Class {
 		case semconv.ClassTargets:
@@ -82,12 +88,12 @@ func FindSymptomsBesideSpans(
 			d.detectSaturation(f)
 		}
 	}
-	if !spans.HasAllRequests || len(d.symptoms) > 0 {
+	if !context.HasAllRequests || len(d.symptoms) > 0 {
 		d.detectLatency()
 		d.discountTimeouts()
 		d.detectLostThroughput()
 	}
-	if !spans.HasRequests {
+	if !context.HasRequests {
 		d.detectSurge()
 	}
 	d.removeRedundantSymptoms()
@@ -95,7 +101,7 @@ func FindSymptomsBesideSpans(
 		// Even a sample of spans has the calls, the hosts and the tail of the requests.
 		isPart := symptom.IsOutbound || symptom.IsOfBusiestInstance || symptom.SlowedRate > 0
 		return (symptom.Kind == detect.Latency || symptom.Kind == detect.Throughput) &&
-			(spans.HasAllRequests || spans.HasRequests && isPart)
+			(context.HasAllRequests || context.HasRequests && isPart)
 	})
 	d.payForSearch()
 	return d.sortSymptoms()
@@ -155,6 +161,7 @@ func (d *detector) addSymptom(
 		cells := shift.BaselineCells
 		symptom.IntervalNanos = int64(d.timeline.GetDuration(cells)) / int64(max(reportedSeries.CountCells(cells), 1))
 	}
+	d.discountLatePoints(f, &symptom)
 	d.symptoms = append(d.symptoms, symptom)
 	return &d.symptoms[len(d.symptoms)-1]
 }

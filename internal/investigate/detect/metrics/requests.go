@@ -152,7 +152,11 @@ func (d *detector) detectFailures(f *family) {
 	}
 	// Without the requests, nothing bounds the events of a burst, such as that of clients that reconnect.
 	test = test.WithInterval(2 * d.getInterval(f))
-	if shift := d.scan(f, rates, test); shift.IsSignificant() {
+	shift := d.scan(f, rates, test)
+	if shift.IsSignificant() {
+		detect.DiscountDemand(&shift, d.getTrafficGrowth(&shift))
+	}
+	if shift.IsSignificant() {
 		shift.CanBeBurst = false
 		d.addSymptom(f, detect.Failures, shift, detect.MeasureRate, rates).Unit = detect.UnitPerSecond
 	}

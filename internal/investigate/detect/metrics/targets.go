@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -13,10 +14,36 @@ import (
 // allows a quarter by default.
 const maxRolloutShare = 0.3
 
+// getWorkloadKind returns the kind of Kubernetes workload whose replicas f counts, or "" if f describes single targets.
+func getWorkloadKind(f *family) string {
+	for _, kind := range [...]string{"deployment", "statefulset", "daemonset"} {
+		if strings.Contains(f.name, kind) {
+			return kind
+		}
+	}
+	return ""
+}
+
+// hasFewerTargets reports whether fewer targets of f are available during shift than before. New ones that are still
+// starting lower only their share.
+func (d *detector) hasFewerTargets(f *family, shift *changepoint.Shift) bool {
+	counts, _ := d.buildMeans(f)
+	if getWorkloadKind(f) == "" {
+		counts = d.measureExposure(f.hasEvents)
+		for cell := range counts {
+			counts[cell].Sum = f.sumCell(cell).GetSum()
+		}
+	}
+	return counts.ComputeRatio(shift) < 1-maxRolloutShare/2
+}
+
 // buildAvailability returns the share of the targets of f that are available or, with isCount, their number.
 func (d *detector) buildAvailability(f *family) (_ changepoint.Series, isCount bool) {
 	values, _ := d.buildMeans(f)
-	index := slices.IndexFunc(d.families, func(f *family) bool { return f.Class == semconv.ClassDesired })
+	index := slices.IndexFunc(d.families, func(other *family) bool {
+		return other.Class == semconv.ClassDesired && getWorkloadKind(f) != "" &&
+			getWorkloadKind(other) == getWorkloadKind(f)
+	})
 	if index < 0 {
 		return values, findMaxLevel(values) > 1
 	}
@@ -40,7 +67,9 @@ func (d *detector) detectUnavailableTargets(f *family) {
 	}
 	lostShare, duration := 1-shares.Sum(shift.Cells).GetLevel()/shift.Baseline, d.timeline.GetDuration(shift.Cells)
 	// Without the desired number, a partial loss of replicas can be a scale-down.
-	isPartialOutage := !isCount && (lostShare > maxRolloutShare && duration >= minPartialOutage ||
+	isPartialOutage := !isCount && (lostShare > maxRolloutShare && duration >= minPartialOutage &&
+		d.hasFewerTargets(f, &shift) ||
+
 		shift.IsOngoing && duration >= minSingleOutage)
 	if isPartialOutage || lostShare > 0.9 && duration >= minOutage {
 		shift.Effect = 1 + float64(30*lostShare*lostShare)

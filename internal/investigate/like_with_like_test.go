@@ -1,0 +1,230 @@
+package investigate
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
+)
+
+// checkCausesOfLateData is checkCauses, but expects inconclusive instead of no_anomaly.
+func checkCausesOfLateData(t *testing.T, result *report.Result, expected string) {
+	t.Helper()
+	if expected == "" {
+		checkInconclusive(t, result)
+	} else {
+		checkCauses(t, result, expected)
+	}
+}
+
+func TestTheHostsThatHaveDeliveredAreComparedWithThemselves(t *testing.T) {
+	t.Parallel()
+	for _, differsInLatency := range []bool{false, true} {
+		for _, isDegraded := range []bool{false, true} {
+			data := newTelemetry()
+			data.getDelay = func(_ model.Signal, _, host string) float64 {
+				return selectValue(host == "payments-0", 0.0,
+					150)
+			}
+			for seconds := range data.generateTimes(-1500, 0, 10) {
+				hop := data.drawHop("payments", 5, 0)
+				level := selectValue(hop.index == 0, 10.0, 1) * selectValue(isDegraded && seconds > -140, 4.0, 1)
+				if differsInLatency {
+					hop.ownMillis = 20 * level
+				} else if data.Float64() < 0.02*level {
+					hop.status = 402
+				}
+				data.addRequest(seconds, hop)
+			}
+			if result := data.analyze(t, Request{Service: "payments"}); len(result.Causes) > 0 != isDegraded {
+				t.Errorf("differs_in_latency=%t is_degraded=%t: summary=%q", differsInLatency, isDegraded,
+					result.Summary)
+			}
+		}
+	}
+}
+
+func TestALateSeriesOfACounterIsNoCause(t *testing.T) {
+	t.Parallel()
+	for failureCount, expected := range map[float64]string{10: "", 600: paymentsCause} {
+		data := newTelemetry()
+		// The second host holds back the coverage, although all its points have arrived.
+		data.getDelay = func(_ model.Signal, _, host string) float64 {
+			return selectValue(host == "payments-1", 100.0,
+				0)
+		}
+		data.addRow(model.Metrics, testInstance{service: "payments", index: 1}, -900, blocktest.Row{"name": "build",
+			"value": 1.0})
+		data.addCounter(testInstance{service: "payments"}, -1800, requestCounter, func(float64) float64 { return 1000 })
+		data.rows[model.Metrics] = data.rows[model.Metrics][:len(data.rows[model.Metrics])-9]
+		data.addCounter(testInstance{service: "payments"}, -1800, blocktest.Row{"name": "http_requests_total",
+			"attr.code": "500"},
+			func(seconds float64) float64 {
+				return selectValue(seconds > -90, failureCount, 10) + data.NormFloat64()
+			})
+		checkCausesOfLateData(t, data.analyze(t, Request{Service: "payments"}), expected)
+	}
+}
+
+func TestErrorLogsAreComparedWithADemandThatIsNotLate(t *testing.T) {
+	t.Parallel()
+	for demandRatio, expected := range map[float64]string{6: "", 1: paymentsCause} {
+		data, instance := newTelemetry(), testInstance{service: "payments"}
+		data.getDelay = func(signal model.Signal, _, _ string) float64 {
+			return selectValue(signal == model.Traces,
+				180.0, 0)
+		}
+		for _, period := range []struct{ start, end, rate float64 }{{-1500, -180, 6}, {-180, 0, 6 * demandRatio}} {
+			for seconds := range data.generateTimes(period.start, period.end, period.rate) {
+				data.addRequest(seconds, testHop{testInstance: instance})
+				data.addLog(instance, seconds, "request handled", false)
+				if data.Float64() < selectValue(seconds > -180, 0.6/demandRatio, 0.1) {
+					data.addLog(instance, seconds, "address lookup gave no result", true)
+				}
+			}
+		}
+		checkCausesOfLateData(t, data.analyze(t, Request{Service: "payments"}), expected)
+	}
+}
+
+func TestAScaleUpIsNoOutage(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		desiredCount, readyCount int
+		readyDelay               float64
+		expected                 string
+	}{{8, 8, 0, ""}, {10, 10, 150, ""}, {4, 1, 0, paymentsCause}} {
+		data, onset := newTelemetry(), selectValue(testCase.readyDelay > 0, -140.0, -600)
+		for seconds := -1800.0; seconds < 0; seconds += 15 {
+			addPoint := func(index int, name string, value int) {
+				data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds,
+					blocktest.Row{"name": name, "value": float64(value)})
+			}
+			desiredCount := selectValue(seconds > onset, testCase.desiredCount, 4)
+			readyCount := selectValue(seconds > onset+testCase.readyDelay, testCase.readyCount, 4)
+			addPoint(0, "kube_deployment_spec_replicas", desiredCount)
+			addPoint(0, "kube_deployment_status_replicas_available", readyCount)
+			for index := range desiredCount {
+				addPoint(index, "up", selectValue(index < readyCount, 1, 0))
+			}
+		}
+		if result := data.analyze(t, Request{}); testCase.expected == "" || len(result.Causes) == 0 {
+			checkCauses(t, result, testCase.expected)
+		}
+	}
+}
+
+func TestAnErrorCounterIsComparedWithItsDemand(t *testing.T) {
+	t.Parallel()
+	for demandRatio, expected := range map[float64]string{8: "", 1: paymentsCause} {
+		data, instance := newTelemetry(), testInstance{service: "payments"}
+		data.addCounter(instance, -3600, blocktest.Row{"name": "http_requests_total"}, func(seconds float64) float64 {
+			return 300*selectValue(seconds > -600, demandRatio, 1) + 10*data.NormFloat64()
+		})
+		data.addCounter(instance, -3600, blocktest.Row{"name": "http_request_errors_total"},
+			func(seconds float64) float64 {
+				return selectValue(seconds > -600, 48.0, 6) + data.NormFloat64()
+			})
+		checkCauses(t, data.analyze(t, Request{}), expected)
+	}
+}
+
+func TestAShareInMetricsIsComparedByRoute(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		payCount, lookupCount, badShare float64
+		expected                        string
+	}{{300, 300, 0.4, ""}, {300, 300, 0.9, paymentsCause}, {20, 300, 0.4, paymentsCause}} {
+		data := newTelemetry()
+		addCounter := func(route, code string, usual, current float64) {
+			labels := blocktest.Row{"name": "http_requests_total", "attr.route": route, "attr.code": code}
+			data.addCounter(testInstance{service: "payments"}, -1800, labels, func(seconds float64) float64 {
+				return selectValue(seconds > -600, current, usual) + data.NormFloat64()
+			})
+		}
+		addCounter("/pay", "200", 300, testCase.payCount)
+		addCounter("/lookup", "200", 12, testCase.lookupCount*(1-testCase.badShare))
+		addCounter("/lookup", "500", 8, testCase.lookupCount*testCase.badShare)
+		checkCauses(t, data.analyze(t, Request{}), testCase.expected)
+	}
+}
+
+func TestAVersionIsComparedWithThoseOfItsSignal(t *testing.T) {
+	t.Parallel()
+	for _, hasRelease := range []bool{false, true} {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-1800, 0, 5) {
+			hop := data.drawHop("payments", 4, selectValue(seconds > -600, 0.3, 0))
+			data.addRequest(seconds, hop)
+			if hop.version = selectValue(seconds > -600, "sha-9c1e", "sha-4f2a"); hasRelease || hop.status != 200 {
+				data.addLog(hop.testInstance, seconds, "request handled", false)
+			}
+		}
+		result := data.analyze(t, Request{})
+		checkCauses(t, result, selectValue(hasRelease, "payments release map[service.version:sha-9c1e]", paymentsCause))
+		if text := fmt.Sprint(result.RuledOut, result.Observations, result.Causes); !hasRelease &&
+			strings.Contains(text, "Version sha") {
+			t.Errorf("text=%q, expected no release", text)
+		}
+	}
+}
+
+func TestTheBacklogOfOneTopicIsFound(t *testing.T) {
+	t.Parallel()
+	for delay, expected := range map[float64]string{0.05: "", 240: "mailer service map[]"} {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-1800, 0, 4) {
+			topic := selectValue(data.IntN(10) == 0, "refunds", "payments")
+			sent := seconds - selectValue(topic == "refunds" && seconds > -600, delay, 0.05)
+			producer := data.addSpan(testInstance{service: "orders"}, nil,
+				blocktest.Row{"name": "publish " + topic, "kind": semconv.KindProducer}, sent-0.002, sent)
+			data.addSpan(testInstance{service: "mailer"}, producer,
+				blocktest.Row{"name": "process " + topic, "kind": semconv.KindConsumer}, seconds, seconds+0.02)
+		}
+		result := data.analyze(t, Request{})
+		if checkCauses(t, result, expected); expected != "" && !strings.Contains(result.Summary, "to 240000 ms") {
+			t.Errorf("summary=%q, expected the delay of the topic", result.Summary)
+		}
+	}
+}
+
+// newContainers returns the memory of a server and its sidecar. Each has a use and a limit before and after -600 s.
+func newContainers(server, sidecar [4]float64) *testTelemetry {
+	data := newTelemetry()
+	for container, megabytes := range [...][4]float64{server, sidecar} {
+		for index := range 3 {
+			for seconds := -3600.0; seconds < 0; seconds += 15 {
+				for offset, name := range []string{"container_memory_working_set_bytes",
+					"container_spec_memory_limit_bytes"} {
+					data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds, blocktest.Row{
+						"name": name, "attr.container": []string{"server", "proxy"}[container],
+						"value": 1e6 * megabytes[2*offset+selectValue(seconds > -600, 1, 0)] * (1 +
+							0.005*float64(1-offset)*data.Float64()),
+					})
+				}
+			}
+		}
+	}
+	return data
+}
+
+func TestKnownBugOneLimitStandsForAllContainers(t *testing.T) {
+	t.Parallel()
+	const fullCause = "payments resource map[]"
+	analyze := func(server, sidecar [4]float64) *report.Result {
+		return newContainers(server, sidecar).analyze(t, Request{})
+	}
+	checkCauses(t, analyze([4]float64{40, 40, 250, 250}, [4]float64{50, 245, 250, 250}), fullCause)
+	for expected, containers := range map[string][2][4]float64{
+		"":        {{600, 690, 0, 0}, {50, 50, 250, 250}},
+		fullCause: {{600, 600, 4000, 4000}, {50, 245, 250, 250}},
+	} {
+		knownbugtest.ExpectFailure(t, "investigation_wrong_resource_limit",
+			compareCauses(analyze(containers[0], containers[1]), expected))
+	}
+}
