@@ -34,7 +34,7 @@ func (s *originStatus) isLateAt(timeNanos int64) bool {
 // getLateTime returns originStatus.lateTime for a stream with declared watermarks. See classifyDeclaration.
 func getLateTime(stream *shard.Stream) int64 {
 	progressTime := stream.Watermark
-	if !stream.IsDelayed { // Its sender can hold the watermark back.
+	if !stream.IsDelayed && stream.Watermark >= stream.ResumeTime { // Its sender can hold the watermark back.
 		heldTime := stream.Watermark + int64(maxWatermarkAge-shard.MaxTimelyDelay)
 		if stream.Watermark == 0 {
 			heldTime = math.MaxInt64
@@ -58,6 +58,11 @@ func (s source) findEndTime(stream *shard.Stream) int64 {
 		if other.Supersedes(stream) || isRestoredSuccessor {
 			// Sessions can overlap, so a watermark beyond that start proves nothing about later records.
 			startTime := cmp.Or(other.StartTime, stream.ReceiveTime)
+			for _, service := range other.Services { // It can replay the backlog. A far older record does not show that.
+				if service.FirstTime >= stream.Watermark-int64(LatenessBound) {
+					startTime = min(startTime, service.FirstTime)
+				}
+			}
 			endTime = min(endTime, max(startTime, stream.Watermark+int64(shard.MaxTimelyDelay)))
 		}
 	}

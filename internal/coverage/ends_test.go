@@ -161,3 +161,57 @@ func TestBacklogOfOneStreamIsAMeasuredStop(t *testing.T) {
 		t.Errorf("coverages=%+v, expected one stop of the logs", coverages)
 	}
 }
+
+func TestHeartbeatsHideNoBacklogFromAnEnd(t *testing.T) {
+	newHeartbeats := func(first, last int) sender {
+		return newDeclaring("a", model.Logs, first, last).with(func(s *sender) { s.isHeartbeat = true })
+	}
+	records := newDeclaring("a", model.Logs, 0, 1800)
+	for name, testCase := range map[string]struct {
+		senders  []sender
+		expected string
+	}{
+		"a part of the backlog": {[]sender{records, newHeartbeats(1810, 1820).withReceiveTime(1900)}, "unaccounted"},
+		"an idle agent": {
+			[]sender{records, newHeartbeats(1800, 1800).withReceiveTime(1820), newHeartbeats(1800, 1800).withReceiveTime(1840),
+				newHeartbeats(1800, 1850).withDelay(60)}, "estimated",
+		},
+		"it has caught up": {[]sender{newDeclaring("a", model.Logs, 0, 1600), newHeartbeats(1650, 1850).withDelay(60)}, "estimated"},
+	} {
+		cluster := newSenderCluster(t, testCase.senders)
+		cluster.insertCommand(0, getTime(1911), &shard.Command{Tenant: "tenant", RetiredSource: "a", EndTime: getTime(1910), IsLifecycleFact: true})
+		cluster.sealEpoch(getTime(2200))
+		if actual := cluster.readCoverage(model.Logs, 1860, 1900); actual != testCase.expected {
+			t.Errorf("%s: coverage=%s, expected %s", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestRunningFactOpensAnEndedStream(t *testing.T) {
+	ended, running := newFact("a", progress.FactEnded, 1905), newFact("a", progress.FactRunning, 1920)
+	for expected, facts := range map[string][]progress.Fact{
+		"complete":    {newFact("a", progress.FactRunning, 0), ended},
+		"lagging":     {ended, running},
+		"unaccounted": {ended, running, newFact("a", progress.FactEnded, 2050)},
+	} {
+		cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, 1900)})
+		cluster.insertCommand(0, ended.Time, &shard.Command{Tenant: "tenant", RetiredSource: "a", EndTime: ended.Time, IsLifecycleFact: true})
+		cluster.insertFacts(facts...)
+		cluster.sealEpoch(getTime(2200))
+		if actual := cluster.readCoverage(model.Logs, 1950, 2000); actual != expected {
+			t.Errorf("facts=%+v has coverage=%s, expected %s", facts, actual, expected)
+		}
+	}
+}
+
+func TestSuccessorCoversTheTimeThatItReplays(t *testing.T) {
+	for firstSecond, expected := range map[int]string{1810: "complete", 1900: "unaccounted", 100: "unaccounted"} {
+		successor := newDeclaring("a", model.Logs, 1910, endOfTests).with(func(s *sender) { s.session = "new" })
+		replay := successor.with(func(s *sender) { s.first, s.last = firstSecond, firstSecond }).withReceiveTime(1905)
+		cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, 1800), replay, successor})
+		cluster.sealEpoch(getTime(2200))
+		if actual := cluster.readCoverage(model.Logs, 1830, 1890); actual != expected {
+			t.Errorf("first_second=%d has coverage=%s, expected %s", firstSecond, actual, expected)
+		}
+	}
+}

@@ -2,8 +2,10 @@ package coverage
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,8 +16,10 @@ import (
 
 // nameFacts is the latest facts about one name.
 type nameFacts struct {
-	times        [progress.FactKindCount]int64 // Zero without a fact of that kind.
-	unlistingKey uint64                        // Of the name of the target that has stated progress.FactUnlisted.
+	times [progress.FactKindCount]int64 // Zero without a fact of that kind.
+	// detail is the hash of the target that has stated progress.FactUnlisted. For progress.FactScraped, it is the mask of
+	// the seconds with a scrape.
+	detail uint64
 }
 
 // addFacts adds the facts of run to a view that no reader has yet.
@@ -25,29 +29,50 @@ func (v *partitionView) addFacts(run progress.Run) {
 		if !isFact {
 			continue
 		}
-		var targetKey uint64
+		var targetHash uint64
 		if length := len(fact.Name) - progress.TargetHashBytes; fact.Kind == progress.FactUnlisted && length >= 0 {
-			fact.Name, targetKey = fact.Name[:length], xxh3.Hash(fact.Name[length:])
+			fact.Name, targetHash = fact.Name[:length], binary.LittleEndian.Uint64(fact.Name[length:])
 		}
 		key := xxh3.Hash(fact.Name)
-		facts := v.facts.values[key]
-		if latestTime := facts.times[fact.Kind]; fact.Time > latestTime || fact.Time == latestTime && targetKey > facts.unlistingKey {
-			facts.times[fact.Kind], facts.unlistingKey = fact.Time, cmp.Or(targetKey, facts.unlistingKey)
+		previous := v.facts.values[key]
+		facts, order := previous, cmp.Compare(fact.Time, previous.times[fact.Kind])
+		facts.times[fact.Kind] = max(fact.Time, previous.times[fact.Kind])
+		if fact.Kind == progress.FactScraped {
+			facts.detail |= origin.GetSecondsOfMinute()
+		} else if fact.Kind == progress.FactUnlisted && cmp.Or(order, cmp.Compare(targetHash, facts.detail)) > 0 {
+			facts.detail = targetHash
+		}
+		if facts != previous {
 			v.facts.set(key, facts)
 		}
 	}
 }
 
-// getFactTimes returns the times of the facts about a name. An unlisted pod counts as observed to have ended once its
-// target has been scraped again without it.
+// getFactTimes returns the times of the facts about a name. An unlisted pod is observed to have ended if the same scrape has
+// listed others.
 func (v *partitionView) getFactTimes(key uint64) [progress.FactKindCount]int64 {
 	facts := v.facts.values[key]
 	times := facts.times
-	if unlistedTime := times[progress.FactUnlisted]; unlistedTime > times[progress.FactObserved] &&
-		v.facts.values[facts.unlistingKey].times[progress.FactScraped] >= unlistedTime {
-		times[progress.FactObservedEnded] = max(times[progress.FactObservedEnded], unlistedTime)
+	if unlistedTime := times[progress.FactUnlisted]; unlistedTime > times[progress.FactObservedEnded] {
+		scrapes := v.facts.values[xxh3.Hash(progress.FormatScrapeName(facts.detail, unlistedTime))]
+		if scrapes.detail>>(unlistedTime/int64(time.Second)%60)&1 != 0 {
+			times[progress.FactObservedEnded] = unlistedTime
+		}
 	}
 	return times
+}
+
+// applyLaterFacts returns d without the end that a fact has stated, if source has run again since. A later fact can end it anew.
+func (v *partitionView) applyLaterFacts(d declaration, source string) declaration {
+	if !d.hasEndFact || d.isClosed || d.isSuperseded {
+		return d
+	}
+	if times := v.facts.values[xxh3.HashString(source)].times; times[progress.FactRunning] > d.endTime {
+		if d.endTime = times[progress.FactEnded]; d.endTime < times[progress.FactRunning] {
+			d.endTime = 0
+		}
+	}
+	return d
 }
 
 // findTargetEnd returns the time of the staleness marker of the target whose series alone describe member, or zero.

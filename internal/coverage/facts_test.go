@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
 
@@ -11,6 +12,12 @@ import (
 
 func newFact(name string, kind progress.FactKind, second int) progress.Fact {
 	return progress.Fact{Name: []byte(name), Kind: kind, Time: getTime(second)}
+}
+
+// newScrape returns the fact of a successful scrape of a target with a name of progress.TargetHashBytes.
+func newScrape(target string, second int) progress.Fact {
+	name := progress.FormatScrapeName(binary.LittleEndian.Uint64([]byte(target)), getTime(second))
+	return newFact(string(name), progress.FactScraped, second)
 }
 
 // insertFacts adds each fact to a log at its own time.
@@ -44,11 +51,14 @@ func TestFactsDecideTheStateOfAStoppedInstance(t *testing.T) {
 			[]progress.Fact{newFact("ledger-0/init", ended, 1905), newFact("app", ended, 1905), newFact("ledger-1", ended, 1905)},
 			neighbor, "unaccounted",
 		},
-		"a scrape has lacked it":    {[]progress.Fact{unlisted, newFact("target-1", progress.FactScraped, 1905)}, neighbor, "ended"},
-		"that scrape has failed":    {[]progress.Fact{unlisted, newFact("target-1", progress.FactScraped, 1895)}, neighbor, "unaccounted"},
-		"another target is scraped": {[]progress.Fact{unlisted, newFact("target-2", progress.FactScraped, 2190)}, neighbor, "unaccounted"},
+		"a scrape has lacked it":    {[]progress.Fact{unlisted, newScrape("target-1", 1905), newScrape("target-1", 1915)}, neighbor, "ended"},
+		"that scrape has failed":    {[]progress.Fact{unlisted, newScrape("target-1", 1895), newScrape("target-1", 1915)}, neighbor, "unaccounted"},
+		"another target is scraped": {[]progress.Fact{unlisted, newScrape("target-2", 1905)}, neighbor, "unaccounted"},
+		"it has listed a new pod of its name": {
+			[]progress.Fact{unlisted, newScrape("target-1", 1905), newFact("ledger-0", observed, 2190)}, restarted, "ended",
+		},
 		"the next scrape has it": {
-			[]progress.Fact{unlisted, newFact("target-1", progress.FactScraped, 2190), newFact("ledger-0", observed, 2190)}, neighbor, "lagging",
+			[]progress.Fact{unlisted, newScrape("target-1", 2190), newFact("ledger-0", observed, 2190)}, neighbor, "lagging",
 		},
 		"it has later records":         {[]progress.Fact{newFact(name, ended, 1800)}, neighbor, "unaccounted"},
 		"it is stated to run":          {[]progress.Fact{newFact("ledger-0", running, 0)}, neighbor, "lagging"},

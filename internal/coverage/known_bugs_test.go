@@ -84,19 +84,46 @@ func TestLateSourceLagsAfterAnEmptyBatch(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "late_source_is_current_after_empty_batch", violation)
 }
 
-func TestPodThatIsReplacedUnderItsNameEndsInALargeScrape(t *testing.T) {
+func TestWindowsAfterAnEndAreCovered(t *testing.T) {
 	newProcess := func(process string, first, last int) sender {
 		return newRelayed("ledger-0", model.Traces, first, last).with(func(s *sender) { s.process = process })
 	}
-	cluster := newSenderCluster(t, []sender{newProcess("/old", 0, 1900), newProcess("/new", 1920, endOfTests)})
-	cluster.insertFacts(newFact("ledger-0"+"target-1", progress.FactUnlisted, 1905),
-		newFact("target-1", progress.FactScraped, 2190), newFact("ledger-0", progress.FactObserved, 2190))
+	for bugName, testCase := range map[string]struct {
+		senders []sender
+		facts   []progress.Fact
+	}{
+		"pod_deleted_during_failed_scrapes_never_ends": {[]sender{newProcess("", 0, 1900)}, []progress.Fact{
+			newFact("ledger-0"+"target-1", progress.FactUnlisted, 1850), newScrape("target-1", 2190),
+		}},
+		"fact_before_first_batch_ends_no_stream": {
+			[]sender{newDeclaring("ledger-0", model.Traces, 1890, 1900).withReceiveTime(1910)},
+			[]progress.Fact{newFact("ledger-0", progress.FactEnded, 1900)},
+		},
+		"reused_name_makes_former_instance_late": {
+			[]sender{newProcess("/old", 0, 1900), newProcess("/new", 1920, 2050)},
+			[]progress.Fact{newFact("ledger-0", progress.FactEnded, 1900), newFact("ledger-0", progress.FactEnded, 2050)},
+		},
+	} {
+		cluster := newSenderCluster(t, testCase.senders)
+		cluster.insertFacts(testCase.facts...)
+		cluster.sealEpoch(getTime(2300))
+		var violation error
+		if coverage := cluster.readCoverage(model.Traces, 1950, 2000); !isCovered(coverage) {
+			violation = fmt.Errorf("coverage=%s waits for an instance that has ended", coverage)
+		}
+		knownbugtest.ExpectFailure(t, bugName, violation)
+	}
+}
+
+func TestStallOfASessionBesideItsSuccessorIsNotCovered(t *testing.T) {
+	successor := newDeclaring("a", model.Logs, 1860, endOfTests).with(func(s *sender) { s.session = "new" })
+	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, 1900), successor})
 	cluster.sealEpoch(getTime(2200))
 	var violation error
-	if coverage := cluster.readCoverage(model.Traces, 1950, 2000); !isCovered(coverage) {
-		violation = fmt.Errorf("coverage=%s waits for the former pod", coverage)
+	if coverage := cluster.readCoverage(model.Logs, 1950, 2000); isCovered(coverage) {
+		violation = fmt.Errorf("coverage=%s lacks the records of the earlier session", coverage)
 	}
-	knownbugtest.ExpectFailure(t, "replaced_pod_in_large_scrape_stays_unaccounted", violation)
+	knownbugtest.ExpectFailure(t, "overlapping_session_hides_stall", violation)
 }
 
 func TestFactAboutAPodOfAnotherNamespaceEndsNothing(t *testing.T) {

@@ -101,7 +101,7 @@ func (v *partitionView) classifyInstances(c *epochClock, service *serviceView) *
 	for index, member := range service.instances {
 		status := &result.instances[index]
 		*status = instanceStatus{instance: member, quietTime: math.MaxInt64}
-		c.classifyDeclarations(status, result)
+		v.classifyDeclarations(c, status, result)
 		v.classifyOrigins(c, status, isRecording, result)
 	}
 	if hasDeclarations := capacity > len(service.instances); hasDeclarations {
@@ -120,7 +120,7 @@ func (s *serviceStatus) addOrigin(member *instanceStatus, signal model.Signal, s
 }
 
 // classifyDeclarations adds a status for each stream of member that declares watermarks to result.
-func (c *epochClock) classifyDeclarations(member *instanceStatus, result *serviceStatus) {
+func (v *partitionView) classifyDeclarations(c *epochClock, member *instanceStatus, result *serviceStatus) {
 	var storage [2 * model.SignalCount]uint64
 	deliveringSessions := storage[:0]
 	for index := range member.declarations {
@@ -129,7 +129,7 @@ func (c *epochClock) classifyDeclarations(member *instanceStatus, result *servic
 		}
 	}
 	for index := range member.declarations {
-		current := new(member.declarations[index].applySuccessors(member.declarations))
+		current := new(v.applyLaterFacts(member.declarations[index].applySuccessors(member.declarations), member.name))
 		status, isSent := c.classifyDeclaration(current), result.signals.contains(current.signal)
 		// Without X-Source-Id, another session of the host can be a restart of this process, or run beside it.
 		if current.isAnonymous && status.isOverdue && len(deliveringSessions) > 0 &&

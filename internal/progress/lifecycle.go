@@ -1,5 +1,11 @@
 package progress
 
+import (
+	"encoding/binary"
+	"math/bits"
+	"time"
+)
+
 // FactKind is what a Fact states. The values are stored on disk.
 type FactKind uint8
 
@@ -16,7 +22,7 @@ const (
 	// FactUnlisted states that a scrape lacked the pod, which has been deleted unless that scrape has failed. The name is
 	// followed by the TargetHashBytes of the scraped target.
 	FactUnlisted
-	// FactScraped states that a scrape has listed pods. The name is the TargetHashBytes of its target.
+	// FactScraped states that a scrape has listed pods. The name is from FormatScrapeName.
 	FactScraped
 	// FactTargetEnded is the staleness marker of a target, whose series can describe the instances of any service. The name
 	// is the last part of theirs.
@@ -49,6 +55,17 @@ func (b *Builder) AddFact(fact Fact, tick Tick) {
 	origin := Origin{Instance: b.instance, Progress: New(fact.Time, fact.Time, tick)}
 	origin.IsClosed = true
 	b.Add(&origin)
+}
+
+// FormatScrapeName returns the name that the scrapes of a target share in one minute. Their facts join to one origin, which
+// keeps the second of each.
+func FormatScrapeName(targetHash uint64, scrapeTime int64) []byte {
+	return binary.AppendVarint(binary.LittleEndian.AppendUint64(nil, targetHash), scrapeTime/int64(time.Minute))
+}
+
+// GetSecondsOfMinute returns a mask with bit i set if p has a record in second i of the minute of NewestTime.
+func (p *Progress) GetSecondsOfMinute() uint64 {
+	return bits.Reverse64(p.seconds) >> (63 - toSecond(p.NewestTime)%60)
 }
 
 // GetFact returns the fact that o stores, if any.

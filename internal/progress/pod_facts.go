@@ -59,7 +59,7 @@ func (b *Builder) addPodFacts(records *block.Records, delivery *Delivery) {
 		b.AddFact(fact, delivery.Tick)
 	}
 	for scrape := range isSuccessful {
-		name := binary.LittleEndian.AppendUint64(nil, scrape.resourceHash)
+		name := FormatScrapeName(scrape.resourceHash, scrape.time)
 		b.AddFact(Fact{Name: name, Kind: FactScraped, Time: min(scrape.time, delivery.MaxTime)}, delivery.Tick)
 	}
 	for scrape, facts := range unlistedPods {

@@ -56,8 +56,10 @@ func TestKubeStateMetricsStateFacts(t *testing.T) {
 			var facts []string
 			for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime, IsRemoteWrite: true, CollectsFacts: collectsFacts}).Origins() {
 				if fact, isFact := origin.GetFact(); isFact && fact.Time == testStartTime {
-					if fact.Kind == FactUnlisted || fact.Kind == FactScraped {
+					if fact.Kind == FactUnlisted {
 						fact.Name = fact.Name[:len(fact.Name)-TargetHashBytes]
+					} else if fact.Kind == FactScraped {
+						fact.Name = nil
 					}
 					facts = append(facts, fmt.Sprintf("%s:%s", fact.Name, kindNames[fact.Kind]))
 				}

@@ -178,7 +178,7 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 		}
 	}
 	if hasLifetime {
-		buffer = binary.AppendVarint(binary.AppendVarint(buffer, stream.StartTime), stream.EndTime)
+		buffer = wire.AppendUvarints(buffer, uint64(stream.StartTime), uint64(stream.EndTime), uint64(stream.ResumeTime))
 	}
 	return appendRunList(buffer, stream.Origins)
 }
@@ -214,7 +214,8 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 		}
 	}
 	if hasLifetime {
-		stream.StartTime, stream.EndTime = reader.ReadVarint(), reader.ReadVarint()
+		stream.StartTime, stream.EndTime = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
+		stream.ResumeTime = int64(reader.ReadUvarint())
 	}
 	stream.Origins = readRunList(reader)
 	return stream

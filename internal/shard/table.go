@@ -47,6 +47,9 @@ type Stream struct {
 	// EndTime is when a stream with declared watermarks has ended without a closing batch, or zero. An operator has
 	// retired it if IsClosed is set, and otherwise a lifecycle fact has stated the time.
 	EndTime int64
+	// ResumeTime is the receive time of its last batch that was late or followed a pause, unless timely records have
+	// followed. Until its watermark passes that time, it can have a backlog. It is zero without a StartTime.
+	ResumeTime int64
 
 	maxIndexTime     int64
 	skippedSequences []sequenceRange // See Header.SkipsSequences.
@@ -162,7 +165,7 @@ func (s *Stream) addBatch(header *Header) {
 	}
 	s.Sequence = max(s.Sequence+1, header.Sequence)
 	s.LateCount += header.LateCount
-	wasClosed := s.IsClosed
+	wasClosed, hasPaused := s.IsClosed, s.ReceiveTime != 0 && header.ReceiveTime-s.ReceiveTime > int64(MaxTimelyDelay)
 	s.IsClosed, s.IsShared = header.IsClosed, header.IsShared
 	s.LastIndex, s.ReceiveTime, s.Delivery = header.Index, header.ReceiveTime, max(s.Delivery, header.Delivery)
 	s.maxIndexTime = max(s.maxIndexTime, header.IndexTime)
@@ -178,6 +181,11 @@ func (s *Stream) addBatch(header *Header) {
 		s.IsDelayed = s.ReceiveTime-s.NewestRecordTime > int64(MaxTimelyDelay)
 	} else if s.Watermark > s.NewestRecordTime {
 		s.IsDelayed = false
+	}
+	if hasRecords := !header.Times.IsEmpty(); hasRecords && !s.IsDelayed {
+		s.ResumeTime = 0
+	} else if s.StartTime != 0 && (hasRecords || hasPaused) {
+		s.ResumeTime = s.ReceiveTime
 	}
 	if wasClosed || s.IsClosed || !s.CanEndAt(s.EndTime) {
 		s.EndTime = 0

@@ -8,10 +8,11 @@ Status: fixed
 
 **Cause.** A marker counted only beside a sample of the same scrape in the same request. Prometheus appends markers after the scrape, and divides requests.
 
-**Fix.** The marker and the target's last scrape with pods are separate facts. The reader ends a pod whose target has been scraped since, without it. That also ends a pod that
-was deleted during failed scrapes.
+**Fix.** The marker and the seconds of the target's scrapes with pods are separate facts. The reader ends a pod whose marker has the second of such a scrape.
 
-The rule for one request stays, because only it tells a pod that was replaced under its own name from a failed scrape. In a large scrape, the former instance of such a
-pod of a StatefulSet is still `unaccounted` (`replaced_pod_in_large_scrape_stays_unaccounted`). Facts by the pod's UID would end it, at twice the number of facts.
+A first attempt kept only the last scrape, and ended a pod if its target had been scraped since, without it. An independent model tester showed that this dates a deletion during
+failed scrapes at their start, and so covers a stall (`failed_scrape_backdates_pod_end`). Such a pod now stays `unaccounted`, as in 0.5.0.
+
+**Cost.** 1,440 facts a day for each exporter.
 
 **Test.** The cases with an unlisted pod in `TestFactsDecideTheStateOfAStoppedInstance`, and `TestKubeStateMetricsStateFacts`.

@@ -21,11 +21,20 @@ Rejected:
 - Taking the successor's oldest record as its start, which needs no format change. An idle successor has none, and one old record hides the backlog.
 - Taking the marker's time as the instance's last run. It is up to a scrape interval later, so a healthy pod at an interval of 60 s looked late.
 
-**Cost.** A stream has 10 to 18 more bytes, and so has each declaration that coverage transfers. A sender with watermarks that is down for over 20 s
+An independent model tester broke the first version in three ways, which are fixed:
+
+- One heartbeat of a partly delivered backlog made a stream look timely, because an agent holds its watermark back. A stream now remembers its last late batch or pause until its watermark has passed that.
+- A `running` fact did not reopen a stream that a fact had ended.
+- A successor that replayed the backlog left that time `unaccounted`. Its oldest record now ends its predecessor, unless that record is over 2 minutes before the predecessor's watermark.
+
+A target whose `up` is 0 for over a minute before its marker leaves that time `unaccounted`, although its process may have exited on time. That stays, because a partition gives the same data.
+
+**Cost.** A stream has 11 to 27 more bytes, and each declaration that coverage transfers 10 to 26. A sender with watermarks that is down for over 20 s
 without closing its stream leaves that time `unaccounted`. Before `finalize-upgrade`, a fact still closes a stream, and a session that began before it
 has no start, so its predecessor's last seconds are only `estimated`.
 
 **Test.** `TestNoEndCoversABacklogAndEveryEndCoversADeliveredOne` has 200 seeds, of which 110 hid a backlog before the fix and 18 were never covered.
-`TestOnlyAClosingBatchCompletesTheLastSecondsOfAStream`, `TestBacklogOfOneStreamIsAMeasuredStop`. Two cases of older tests expected the bug:
+`TestOnlyAClosingBatchCompletesTheLastSecondsOfAStream`, `TestBacklogOfOneStreamIsAMeasuredStop`, `TestHeartbeatsHideNoBacklogFromAnEnd`, `TestRunningFactOpensAnEndedStream`,
+`TestSuccessorCoversTheTimeThatItReplays`. Two cases of older tests expected the bug:
 "a session starts" of `TestSilenceDuringAnOutageIsNoEvidence` now delivers its backlog, and "that marker after 15 minutes" of
 `TestOnePrometheusHidesNoStallOfAnother` covers only later windows.
