@@ -164,20 +164,23 @@ func appendCardRange(ranges []byteRange, text []byte, start int) []byteRange {
 	}
 	lengths, cardEnd := getCardLengths(text[start:]), 0
 	var buffer [maxCardDigitCount + minCardDigitCount]byte
-	digits, groupCount, hasDot := append(buffer[:0], text[start:end]...), 1, false
-	for groupLength := len(digits); lengths != 0 && len(digits) <= maxCardDigitCount; groupCount++ {
-		// Two groups around a dot are a decimal number.
-		if lengths>>len(digits)&1 != 0 && (!hasDot || groupCount > 2) && passesLuhn(digits) {
+	digits := append(buffer[:0], text[start:end]...)
+	layout := cardLayout{groupCount: 1, firstLength: len(digits), maxLength: len(digits), hasOddGroup: len(digits)%2 != 0}
+	for groupLength := len(digits); lengths != 0 && len(digits) <= maxCardDigitCount; {
+		if lengths>>len(digits)&1 != 0 && passesLuhn(digits) &&
+			layout.isPlausible(text, byteRange{start, end}, len(digits)) {
 			cardEnd = end
 		}
 		next := skipSeparators(text, end)
 		if next == end || groupLength < minGroupLength {
 			break
 		}
-		hasDot, end = hasDot || text[end] == '.', skipDigits(text, next)
+		separator := text[end:next]
+		end = skipDigits(text, next)
 		if groupLength = end - next; groupLength == 0 || groupLength >= minCardDigitCount {
 			break
 		}
+		layout.addGroup(separator, groupLength)
 		digits = append(digits, text[next:end]...)
 	}
 	if cardEnd == 0 || isPartOfOtherValue(text, byteRange{start, cardEnd}) {
@@ -236,7 +239,7 @@ func isPartOfOtherValue(text []byte, card byteRange) bool {
 		match := uuidExpression.FindIndex(text[windowStart:min(card.start+uuidLength, len(text))])
 		return match != nil && windowStart+match[0] <= card.start && windowStart+match[1] >= card.end
 	}
-	if isFraction(text, card.start) {
+	if isFraction(text, card.start) || isTracingID(text[:card.start], text[card.start:card.end]) {
 		return true
 	}
 	isHex := func(index int) bool { return isDigit(text[index]) || isHexLetter(text[index]) }

@@ -84,7 +84,7 @@ func (s *layerScan) scanCondition(keyEnd int) int {
 	if filterEnd < 0 && isComparison {
 		return keyEnd
 	}
-	switch value, _ := findValue(s.text, start, false); {
+	switch value, _ := s.findValue(start, false); {
 	case value.start > start: // It has quotation marks.
 	case filterEnd > start:
 		s.reportOperand(keyIndex, byteRange{start, filterEnd}, false)
@@ -120,7 +120,7 @@ var endsParameter = newByteSet("&\n")
 
 // scanOperand returns the offset after the operand at start.
 func (s *layerScan) scanOperand(keyIndex, start int, isJSON bool) int {
-	value, end := findValue(s.text, start, isJSON)
+	value, end := s.findValue(start, isJSON)
 	if start < len(s.text) && value.start == start && !isJSON {
 		if index := strings.IndexByte("`(", s.text[start]); index >= 0 { // A raw string of PromQL, or a list.
 			end = skipToSet(s.text, start+1, &endsBracket[index])

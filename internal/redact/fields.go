@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"strings"
+	"unicode/utf8"
 )
 
 // fieldScanner finds the values of keys in JSON, logfmt, URLs and any mixture of them, also in escaped, malformed or
@@ -16,8 +17,10 @@ type fieldScanner struct {
 	// visitLiteral gets each JSON value whose mask needs quotation marks: a number, or a selected container. It is
 	// optional.
 	visitLiteral func(jsonLiteral)
-	prefixRule   prefixRule // Of the keys of conditions.
-	frames       []frame
+	// visitEscape gets each escape of a JSON string. It is optional.
+	visitEscape func(location byteRange)
+	prefixRule  prefixRule // Of the keys of conditions.
+	frames      []frame
 }
 
 type jsonLiteral struct {
@@ -51,11 +54,10 @@ func newByteSet(characters string) (set [256]bool) {
 }
 
 var (
-	isSpace        = newByteSet(" \t\r\n\f")
-	endsWord       = newByteSet(" \t\r\n\f\"&")
-	endsAssignment = newByteSet(" \t\r\n\f\"&,;")
-	endsLiteral    = newByteSet(" \t\r\n\f\",\\{}[]")
-	followsString  = newByteSet(" \t\r\n\f,;:=&)]}>.!?|\\")
+	isSpace       = newByteSet(" \t\r\n\f")
+	endsWord      = newByteSet(" \t\r\n\f\"&")
+	endsLiteral   = newByteSet(" \t\r\n\f\",\\{}[]")
+	followsString = newByteSet(" \t\r\n\f,;:=&)]}>.!?|\\")
 )
 
 func isKeyByte(character byte) bool {
@@ -91,6 +93,7 @@ type layerScan struct {
 	key        fieldKey // The last one.
 	// The escapes outside strings before backslashEnd and percentEnd have been scanned.
 	backslashEnd, percentEnd int
+	quotations               quotationState
 }
 
 func (f *fieldScanner) scan(current *layer) {
@@ -117,6 +120,9 @@ func (f *fieldScanner) scan(current *layer) {
 func (s *layerScan) scanSyntax(offset int) int {
 	switch character, isInContainer := s.text[offset], len(s.frames) > s.firstFrame; character {
 	case '{', '[':
+		if end := skipColorCodes(s.text, max(offset-1, 0)); end > offset {
+			return end
+		}
 		s.openFrame(offset)
 		s.scanArrayElement(offset + 1)
 	case '}', ']':
@@ -126,7 +132,7 @@ func (s *layerScan) scanSyntax(offset int) int {
 	case ',':
 		s.scanArrayElement(offset + 1)
 	case '"', '\'':
-		if end := skipSpacesBackward(s.text, offset); offset == s.key.valueStart ||
+		if end := skipSpacesBackward(s.text, offset); offset == 0 || offset == s.key.valueStart ||
 			isInContainer && strings.IndexByte("{[,", s.text[end-1]) >= 0 {
 			return s.scanString(offset)
 		}
@@ -235,6 +241,7 @@ func (s *layerScan) scanString(start int) int {
 		object := &s.frames[len(s.frames)-1]
 		object.keyNumber = max(object.keyNumber, findField(s.keys, content, s.prefixRule, string(key) == "field")+1)
 	}
+	s.reportEscapes(byteRange{start, end + 1})
 	if s.isProse || bytes.ContainsAny(content, `=:%\[`) {
 		s.scanLayer(key, s.decodeBackslashes, byteRange{start + 1, end})
 	}
@@ -244,7 +251,28 @@ func (s *layerScan) scanString(start int) int {
 	return end + 1
 }
 
-// scanField reads "key": value, "key"=>value or key=value.
+func (s *layerScan) reportEscapes(quoted byteRange) {
+	if s.visitEscape == nil || !json.Valid(s.text[quoted.start:quoted.end]) {
+		return
+	}
+	var buffer [utf8.UTFMax]byte
+	for offset := quoted.start; offset < quoted.end; {
+		_, length := appendBackslashEscape(buffer[:0], s.text[offset:quoted.end])
+		if length > 1 {
+			s.visitEscape(s.locate(byteRange{offset, offset + length}))
+		}
+		offset += length
+	}
+}
+
+// isHashEntry reports whether the arrow at operator follows a symbol of Ruby, or precedes a string.
+func (s *layerScan) isHashEntry(keyEnd, operator int) bool {
+	keyStart, valueStart := s.findKeyStart(keyEnd+1), skipSpaces(s.text, operator+len("=>"))
+	return keyStart > 0 && s.text[keyStart-1] == ':' ||
+		valueStart < len(s.text) && (s.text[valueStart] == '"' || s.text[valueStart] == '\'')
+}
+
+// scanField reads "key": value, "key"=>value, :key=>value or key=value.
 func (s *layerScan) scanField(operator int) int {
 	text, keyEnd := s.text, skipSpacesBackward(s.text, operator)
 	var keyIndex int
@@ -258,9 +286,12 @@ func (s *layerScan) scanField(operator int) int {
 		}
 		s.key = fieldKey{text[keyStart : keyEnd-1], skipSpaces(text, operator+1), true}
 		keyIndex = s.findPath(s.key.text)
+	case isArrow && s.isHashEntry(keyEnd, operator):
+		s.key = fieldKey{readAssignedKey(text[:keyEnd]), skipSpaces(text, operator+len("=>")), true}
+		keyIndex = s.findPath(s.key.text)
 	case text[operator] == '=':
-		s.key = fieldKey{readAssignedKey(text[:operator]), operator + 1, false}
-		keyIndex = max(s.findPath(s.key.text), findKeySuffix(s.keys, text[:operator], noPrefix))
+		s.key = fieldKey{readAssignedKey(trimColorCodes(text[:operator])), operator + 1, false}
+		keyIndex = max(s.findEnclosingPath(s.key.text), findKeySuffix(s.keys, text[:operator], noPrefix))
 	default:
 		return operator + 1
 	}
@@ -269,7 +300,7 @@ func (s *layerScan) scanField(operator int) int {
 	case keyIndex >= 0 && s.isProse:
 		return s.scanOperand(keyIndex, start, s.key.isJSON)
 	case keyIndex >= 0:
-		value, end := findValue(text, start, s.key.isJSON)
+		value, end := s.findValue(start, s.key.isJSON)
 		s.reportValue(keyIndex, value, s.key.isJSON && value.start == start)
 		return end
 	case s.key.isJSON:
@@ -292,12 +323,47 @@ func readAssignedKey(text []byte) []byte {
 			break
 		}
 	}
+	start = max(start, findColorCode(text, start).end)
 	if key := text[start:]; !bytes.HasSuffix(key, []byte("]")) {
-		return key[bytes.LastIndexByte(key, ']')+1:]
+		return bytes.TrimLeft(key[bytes.LastIndexByte(key, ']')+1:], "-") // Those of a command's flag.
 	}
 	return bytes.Join(bytes.FieldsFunc(text[start:], func(character rune) bool {
 		return character == '[' || character == ']'
 	}), []byte{pathSeparator})
+}
+
+// findColorCode returns the last color code that starts shortly before offset, or an empty range.
+func findColorCode(text []byte, offset int) byteRange {
+	const maxCodeBytes = 23
+	windowStart := max(offset-maxCodeBytes, 0)
+	if index := bytes.LastIndexByte(text[windowStart:offset], colorCodeStart); index >= 0 {
+		return byteRange{windowStart + index, skipColorCodes(text, windowStart+index)}
+	}
+	return byteRange{}
+}
+
+// trimColorCodes removes those at the end of text.
+func trimColorCodes(text []byte) []byte {
+	for len(text) > 0 && text[len(text)-1] == 'm' {
+		code := findColorCode(text, len(text))
+		if code.end != len(text) {
+			break
+		}
+		text = text[:code.start]
+	}
+	return text
+}
+
+// findEnclosingPath is findPath for a result of readAssignedKey, or for a map or an array that encloses its value.
+func (f *fieldScanner) findEnclosingPath(key []byte) int {
+	for {
+		index := f.findPath(key)
+		separator := bytes.LastIndexByte(key, pathSeparator)
+		if index >= 0 || separator < 0 {
+			return index
+		}
+		key = key[:separator]
+	}
 }
 
 // pathSeparator separates the keys of nested maps in the result of readAssignedKey.
@@ -346,81 +412,6 @@ func findKeySuffix(keys []string, text []byte, rule prefixRule) int {
 		}
 	}
 	return -1
-}
-
-// findValue returns the value at start, without its quotation marks, and the offset after it.
-func findValue(text []byte, start int, isJSON bool) (value byteRange, end int) {
-	if start >= len(text) {
-		return byteRange{start, start}, start
-	}
-	switch end = start; text[start] {
-	case '"', '\'':
-		end, isClosed := findClosingQuote(text, start+1, text[start])
-		if isClosed {
-			return byteRange{start + 1, end}, end + 1
-		}
-		end = findLineEnd(text, start)
-		return byteRange{start + 1, end}, end
-	case '{', '[':
-		if end = skipContainer(text, start, isJSON); isJSON {
-			return byteRange{start, end}, end
-		}
-	case '=', '~':
-		return byteRange{start, start}, start
-	}
-	if isJSON {
-		end = skipToSet(text, start, &endsLiteral)
-		return byteRange{start, end}, end
-	}
-	for ; end < len(text) && !endsAssignment[text[end]]; end++ {
-		if text[end] == '\\' && (end+1 == len(text) || strings.IndexByte(`"'nrtu\`, text[end+1]) >= 0) {
-			break
-		}
-	}
-	return byteRange{start, start + len(trimClosingBrackets(text[start:end]))}, end
-}
-
-func findLineEnd(text []byte, offset int) int {
-	if distance := bytes.IndexAny(text[offset:], "\r\n"); distance >= 0 {
-		return offset + distance
-	}
-	return len(text)
-}
-
-// skipContainer returns the offset after the object or array at offset, or where its text or line is truncated.
-func skipContainer(text []byte, offset int, spansLines bool) int {
-	for depth := 0; offset < len(text) && (spansLines || text[offset] != '\n'); offset++ {
-		switch text[offset] {
-		case '{', '[':
-			depth++
-		case '}', ']':
-			if depth--; depth == 0 {
-				return offset + 1
-			}
-		case '\\':
-			offset++
-		case '"':
-			offset, _ = findClosingQuote(text, offset+1, '"')
-		}
-	}
-	return min(offset, len(text))
-}
-
-// trimClosingBrackets removes those of the enclosing text, as in Card(cvv=737).
-func trimClosingBrackets(value []byte) []byte {
-	excessCount := 0
-	for _, character := range value {
-		switch character {
-		case ')', ']', '}':
-			excessCount++
-		case '(', '[', '{':
-			excessCount--
-		}
-	}
-	for ; excessCount > 0 && strings.IndexByte(")]}", value[len(value)-1]) >= 0; excessCount-- {
-		value = value[:len(value)-1]
-	}
-	return value
 }
 
 func (s *layerScan) reportValue(keyIndex int, value byteRange, isLiteral bool) {

@@ -214,8 +214,8 @@ func (m *Masker) maskKeyValue(pair []byte, context position) ([]byte, bool) {
 		return pair, false
 	}
 	isSelected := false
-	if len(m.attributeKeys) > 0 {
-		key, value := block.ParseKeyValue(pair)
+	key, value := block.ParseKeyValue(pair)
+	if m = m.forAttribute(key, value); len(m.attributeKeys) > 0 {
 		isSelected, context = m.enterKey(key, value, context)
 	}
 	return rewriteFields(pair, func(number uint64, content []byte) ([]byte, bool) {
@@ -322,5 +322,5 @@ func (m *Masker) maskAttributeValue(key string, value block.Value, isIdentifier 
 			return m.maskWholeValue(value, isIdentifier)
 		}
 	}
-	return m.maskValue(value, context)
+	return m.forAttribute([]byte(key), value).maskValue(value, context)
 }

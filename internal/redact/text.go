@@ -65,7 +65,34 @@ func (m *Masker) findRanges(text []byte) (ranges []byteRange) {
 	if len(ranges) == 0 {
 		return nil
 	}
-	return subtractMasks(mergeRanges(ranges), text)
+	return subtractMasks(excludeDividedEscapes(mergeRanges(ranges), text), text)
+}
+
+// excludeDividedEscapes shrinks the ascending ranges that start or end inside an escape of a JSON string, as a match of
+// \w+ does in "\nasha".
+func excludeDividedEscapes(ranges []byteRange, text []byte) []byteRange {
+	if bytes.IndexByte(text, '\\') < 0 {
+		return ranges
+	}
+	var escapes []byteRange
+	scanner := fieldScanner{visitEscape: func(location byteRange) { escapes = append(escapes, location) }}
+	if scanner.scan(newLayer(text)); escapes == nil {
+		return ranges
+	}
+	escapes = mergeRanges(escapes)
+	findEscape := func(offset int) byteRange {
+		index, _ := slices.BinarySearchFunc(escapes, offset, func(escape byteRange, offset int) int {
+			return escape.start - offset
+		})
+		if index > 0 && offset < escapes[index-1].end {
+			return escapes[index-1]
+		}
+		return byteRange{offset, offset}
+	}
+	for index, current := range ranges {
+		ranges[index] = byteRange{findEscape(current.start).end, findEscape(current.end).start}
+	}
+	return ranges
 }
 
 // appendMatchRanges appends what the rules other than those of attributes find.
