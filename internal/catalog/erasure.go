@@ -48,6 +48,9 @@ type Erasure struct {
 	// Step rises with each fence and each EndsStep, so that the command of an outdated coordinator fails.
 	Step uint32
 	Scan ErasureScan `cbor:",omitzero"`
+	// MasksResults is true from the last scan of ErasingRows on if that reads the rows of GetResultSelector. It is false
+	// before model.Version060.
+	MasksResults bool `cbor:",omitempty"`
 
 	ErasureCounts
 	// ChangedTimes covers the tenant's rewritten parts. Epochs from FirstChangeEpoch to LastChangeEpoch have other rows in
@@ -131,7 +134,8 @@ func (e *Erasure) IsPending(part *Part) bool {
 func (p *Part) isLostFlush() bool { return p.Kind == Flushed && len(p.Locations) == 0 }
 
 func (e *Erasure) selects(part *Part) bool {
-	return e.Phase == ErasingRows && e.Selector.Matches(part) || e.Phase == ErasingDerived && e.HasDerivedRows(part)
+	return e.Phase == ErasingRows && e.GetScanSelector().Matches(part) ||
+		e.Phase == ErasingDerived && e.HasDerivedRows(part)
 }
 
 // ErasureCommand starts or changes the Erasure with the given ID. Exactly one of the fields after Step is set.
@@ -314,7 +318,7 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 		}
 		erasure.BarrierEpoch = max(erasure.BarrierEpoch, erasure.LastChangeEpoch)
 		for _, part := range c.parts.ended { // No scan has read a part that expired before it.
-			if !part.IsMerged && erasure.Selector.Matches(part) {
+			if !part.IsMerged && erasure.GetScanSelector().Matches(part) {
 				erasure.BarrierEpoch = max(erasure.BarrierEpoch, part.EndEpoch)
 			}
 		}
@@ -335,6 +339,11 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 	}
 	if scan := erasure.Scan; scan.LacksNodes {
 		erasure.Step, erasure.Scan = erasure.Step+1, ErasureScan{LacksNodes: true, NextPart: scan.FencePart, NextManifest: scan.FencePart}
+		return
+	}
+	if c.needsResultScan(erasure) {
+		erasure.MasksResults = true
+		c.setErasurePhase(erasure, ErasingRows)
 		return
 	}
 	c.setErasurePhase(erasure, erasure.Phase+1)
@@ -411,6 +420,7 @@ func (c *contents) restartErasures() {
 	c.Erasures = slices.Clone(c.Erasures)
 	for index := range c.Erasures {
 		if erasure := &c.Erasures[index]; erasure.IsRunning() {
+			erasure.MasksResults = false
 			c.setErasurePhase(erasure, ErasingRows)
 		}
 	}

@@ -178,7 +178,8 @@ func (s *step) checkReplacedParts() error {
 	erasure := &s.erasure
 	parts := s.state.ListParts(func(entry *catalog.Part) bool {
 		return !entry.IsLive() && entry.EndEpoch <= erasure.MaskedEpoch &&
-			(erasure.Selector.Matches(entry) || erasure.HasDerivedRows(entry))
+			(erasure.Selector.Matches(entry) || erasure.GetScanSelector().Matches(entry) ||
+				erasure.HasDerivedRows(entry))
 	})
 	if len(parts) == 0 {
 		return nil

@@ -78,6 +78,9 @@ func openMasker(erasure *catalog.Erasure, key []byte) (*redact.Masker, error) {
 	}
 	selector := &erasure.Selector
 	scope := redact.Scope{Signals: selector.Signals, Services: selector.Services, Times: selector.Times}
+	if erasure.MasksResults {
+		scope.ResultTimes = erasure.GetResultSelector().Times
+	}
 	// A result from before the end of the scan is masked with the other derived rows.
 	if erasure.Phase > catalog.ErasingRows && erasure.MaskedRows > 0 {
 		scope.UnmaskedUntil, scope.HasAllValues = math.MaxInt64, !erasure.HasOmittedValues
@@ -175,10 +178,14 @@ type loadedMasker struct {
 
 // getMaskerRevision is zero while the rows are masked, because only the later phases need their values.
 func getMaskerRevision(erasure *catalog.Erasure) int {
-	if erasure.Phase == catalog.ErasingRows {
+	switch {
+	case erasure.Phase > catalog.ErasingRows:
+		return 2 + len(erasure.SealedValues)
+	case erasure.MasksResults:
+		return 1
+	default:
 		return 0
 	}
-	return 1 + len(erasure.SealedValues)
 }
 
 // getMasker returns the Masker of a running erasure, with its scope. It fetches a key that this node lacks.
@@ -192,6 +199,7 @@ func (s *Service) getMasker(ctx context.Context, erasure *catalog.Erasure) (*red
 		defer cancel()
 		masker, err := s.loadMasker(ctx, erasure)
 		if err == nil {
+			masker = masker.WithTemplatedLabels(s.options.ListTemplatedLabels(erasure.Selector.Tenant))
 			s.keys.maskers.Store(erasure.ID, loadedMasker{masker, revision})
 		}
 		return masker, err

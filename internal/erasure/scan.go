@@ -138,7 +138,7 @@ func (s *step) scanManifest(ctx context.Context, manifest *catalog.Part, progres
 	}
 	var selectedParts []*catalog.Part
 	for index := range parts {
-		if s.erasure.Phase != catalog.ErasingRows || s.erasure.Selector.Matches(&parts[index]) {
+		if s.erasure.Phase != catalog.ErasingRows || s.erasure.GetScanSelector().Matches(&parts[index]) {
 			selectedParts = append(selectedParts, &parts[index])
 		}
 	}

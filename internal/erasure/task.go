@@ -59,7 +59,7 @@ func (r *scanResult) addTo(progress *catalog.ErasureProgress) {
 }
 
 func (t *scanTask) selectsBlock(info *part.BlockInfo) bool {
-	selector := &t.Erasure.Selector
+	selector := t.Erasure.GetScanSelector()
 	if t.Erasure.Phase == catalog.ErasingDerived {
 		return t.Erasure.IsDerivedTenant(info.Tenant)
 	}
@@ -90,6 +90,9 @@ func (s *Service) runScanTask(ctx context.Context, task scanTask) (_ scanResult,
 		scan.masker, err = openMasker(&task.Erasure, task.Key)
 	} else {
 		scan.masker, err = s.getMasker(ctx, &task.Erasure)
+	}
+	if err == nil && task.Erasure.Phase == catalog.ErasingRows && task.Erasure.MasksResults {
+		scan.masker = scan.masker.ForRuleRows()
 	}
 	if err == nil {
 		err = admission.UseMemory(ctx, 3*task.Part.SizeBytes+min(blockMemoryBytes, 64*task.Part.SizeBytes), scan.run)

@@ -64,7 +64,10 @@ func (b *routedBatch) maskPayload(
 		var isErased bool
 		maskedData, isErased = masker.WithReceiveTime(payload.Options.ReceiveTime).MaskPayload(b.Format, signal,
 			maskedData)
-		isChanged = isChanged || isErased
+		if isChanged = isChanged || isErased; b.Metadata.IsDerived {
+			maskedData, isErased = masker.ForRuleRows().MaskPayload(b.Format, signal, maskedData)
+			isChanged = isChanged || isErased
+		}
 	}
 	if !isChanged {
 		return decompressedData, nil

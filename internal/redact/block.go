@@ -141,7 +141,15 @@ func (b *blockMasker) selectMask(name string) func(value block.Value, row int) (
 		return maskBytes(func(data []byte, row int) ([]byte, bool) {
 			return m.maskMessage(b.getExtraSchema(row), data, position{})
 		})
-	case block.ColumnBody, block.ColumnName, block.ColumnStatusMessage, block.ColumnSeverityText:
+	case block.ColumnName:
+		return func(value block.Value, _ int) (block.Value, bool) {
+			maskedValue, isChanged := m.maskValue(value, position{})
+			if isChanged && m.collector != nil {
+				m.collectSpanName(value.Bytes, maskedValue.Bytes)
+			}
+			return maskedValue, isChanged
+		}
+	case block.ColumnBody, block.ColumnStatusMessage, block.ColumnSeverityText:
 		return func(value block.Value, _ int) (block.Value, bool) { return m.maskValue(value, position{}) }
 	}
 	if key, isAttribute := strings.CutPrefix(name, block.AttributePrefix); isAttribute {
@@ -334,11 +342,12 @@ func (m *Masker) maskSeries(data []byte) ([]byte, bool) {
 		*text, isPartChanged = m.maskField(field{kind: textField}, *text, position{isIdentifier: true})
 		isChanged = isChanged || isPartChanged
 	}
-	encodedAttributes, isPartChanged = m.maskMessage(resourceSchema, encodedAttributes, position{}) // The same field.
+	maskedAttributes, isPartChanged := m.maskMessage(resourceSchema, encodedAttributes, position{}) // The same field.
 	if !isChanged && !isPartChanged {
 		return data, false
 	}
-	attributes := block.ParseAttributes(encodedAttributes, block.SeriesAttributeField)
+	attributes := block.ParseAttributes(maskedAttributes, block.SeriesAttributeField)
+	m.maskTemplatedAttributes(encodedAttributes, attributes)
 	slices.SortStableFunc(attributes, func(a, b block.Attribute) int { return strings.Compare(a.Key, b.Key) })
 	result := wire.AppendBytes(descriptor.AppendEncoded(nil), bounds)
 	for _, attribute := range attributes {

@@ -165,7 +165,9 @@ func appendCardRange(ranges []byteRange, text []byte, start int) []byteRange {
 	lengths, cardEnd := getCardLengths(text[start:]), 0
 	var buffer [maxCardDigitCount + minCardDigitCount]byte
 	digits := append(buffer[:0], text[start:end]...)
-	layout := cardLayout{groupCount: 1, firstLength: len(digits), maxLength: len(digits), hasOddGroup: len(digits)%2 != 0}
+	layout := cardLayout{
+		groupCount: 1, firstLength: len(digits), maxLength: len(digits), hasOddGroup: len(digits)%2 != 0,
+	}
 	for groupLength := len(digits); lengths != 0 && len(digits) <= maxCardDigitCount; {
 		if lengths>>len(digits)&1 != 0 && passesLuhn(digits) &&
 			layout.isPlausible(text, byteRange{start, end}, len(digits)) {

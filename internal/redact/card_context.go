@@ -25,8 +25,8 @@ func (l *cardLayout) addGroup(separator []byte, length int) {
 	l.maxLength = max(l.maxLength, length)
 }
 
-// isPlausible reports whether the groups of number are one value, and not neighbors such as the fraction and the zone of
-// a time, a port and an address, or coordinates. The layouts that are printed on cards need less evidence than others.
+// isPlausible reports whether the groups of number are one value, and not neighbors such as the fraction and the
+// zone of a time, a port and an address, or coordinates. The layouts that are printed on cards need less evidence.
 func (l *cardLayout) isPlausible(text []byte, number byteRange, digitCount int) bool {
 	const maxGroupLength, usualDigitCount = 6, 16
 	isDecimalPoint := func(offset int) bool {

@@ -42,11 +42,47 @@ func (m *Masker) MaskJSON(document []byte) (maskedDocument []byte, isChanged boo
 	if m == nil || !gjson.ValidBytes(document) {
 		return m.MaskText(document)
 	}
-	maskedDocument = m.WithValuesOf(document).appendValue(nil, gjson.ParseBytes(document), jsonContext{})
+	if root := gjson.ParseBytes(document); root.IsObject() && !m.namesScopedService(root) {
+		maskedDocument = m.maskUnrelatedDocument(root)
+	} else {
+		maskedDocument = m.WithValuesOf(document).appendValue(nil, root, jsonContext{})
+	}
 	if bytes.Equal(maskedDocument, document) {
 		return document, false
 	}
 	return maskedDocument, true
+}
+
+// isNotesField reports whether a field of an incident has what people have written. That belongs to no service.
+func isNotesField(context jsonContext) bool { return context.name == "entries" || context.isNote }
+
+// namesScopedService is CanBeQuotedBy for the fields of document that the store has written.
+func (m *Masker) namesScopedService(document gjson.Result) bool {
+	hasName := len(m.scope.Services) == 0
+	if !hasName {
+		m.visitChildren(document, jsonContext{}, func(_, value gjson.Result, context jsonContext) {
+			hasName = hasName || !isNotesField(context) && m.CanBeQuotedBy([]byte(value.Raw))
+		})
+	}
+	return hasName
+}
+
+// maskUnrelatedDocument masks an object that names no service of the scope. Its findings lose only the collected
+// values. An alert need not name its service, so the patterns apply to the other fields too.
+func (m *Masker) maskUnrelatedDocument(document gjson.Result) []byte {
+	resultMasker := m.WithScope(Scope{HasAllValues: true, isResult: true})
+	findingsMasker := &Masker{key: m.key, quotedValues: m.quotedValues, documentValues: m.documentValues}
+	var fields [][]byte
+	m.visitChildren(document, jsonContext{}, func(key, value gjson.Result, context jsonContext) {
+		masker := resultMasker
+		if isNotesField(context) {
+			masker = m.WithValuesOf([]byte(value.Raw))
+		} else if strings.HasSuffix(context.name, "findings") {
+			masker = findingsMasker
+		}
+		fields = append(fields, masker.appendValue([]byte(key.Raw+":"), value, context))
+	})
+	return slices.Concat([]byte("{"), bytes.Join(fields, []byte(",")), []byte("}"))
 }
 
 // visitChildren calls visit for each element of an array, with a key that does not exist, or for each field of an object.
@@ -116,6 +152,9 @@ func (m *Masker) appendSelectedValues(values []string, value gjson.Result, conte
 }
 
 func (m *Masker) appendValue(buffer []byte, value gjson.Result, context jsonContext) []byte {
+	if context.isSelected && value.Type != gjson.JSON && m.isOutsideResultScope([]byte(value.String())) {
+		context.isSelected = false
+	}
 	switch {
 	case value.Type == gjson.JSON:
 		buffer = append(buffer, value.Raw[0])

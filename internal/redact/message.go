@@ -189,7 +189,11 @@ func (m *Masker) maskField(current field, content []byte, context position) ([]b
 	case textField:
 		return m.maskText(content, context.isIdentifier)
 	case messageField:
-		return m.maskMessage(current.message, content, context)
+		maskedContent, isChanged := m.maskMessage(current.message, content, context)
+		if isChanged && current.message == timeSeriesSchema {
+			maskedContent = m.maskTemplatedSeries(content, maskedContent)
+		}
+		return maskedContent, isChanged
 	case keyValueField:
 		return m.maskKeyValue(content, context)
 	case anyValueField:
@@ -257,6 +261,9 @@ func (m *Masker) enterKey(key []byte, value block.Value, context position) (isSe
 			}
 		}
 		context.keyPaths = &paths
+	}
+	if ruleIndex >= 0 && m.scope.isResult && m.isOutsideResultScope(value.AppendText(nil)) {
+		return false, context
 	}
 	if ruleIndex >= 0 && m.collector != nil {
 		m.collector.addValue(ruleIndex, value.AppendText(nil))

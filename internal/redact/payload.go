@@ -23,13 +23,15 @@ var requestSchemas = [model.SignalCount]*schema{
 
 // remoteWrite1Schema describes WriteRequest. Samples and histograms have only numbers.
 var remoteWrite1Schema = &schema{fields: []field{
-	1: {messageField, &schema{fields: []field{ // TimeSeries.
-		1: {kind: labelField}, 2: {kind: numberField}, 4: {kind: numberField},
-		3: {messageField, &schema{fields: []field{1: {kind: labelField}}}}, // Exemplar.
-	}}},
+	1: {messageField, timeSeriesSchema},
 	3: {messageField, &schema{isIdentifier: true, fields: []field{ // MetricMetadata.
 		2: {kind: textField}, 4: {kind: textField}, 5: {kind: textField},
 	}}},
+}}
+
+var timeSeriesSchema = &schema{fields: []field{
+	1: {kind: labelField}, 2: {kind: numberField}, 4: {kind: numberField},
+	3: {messageField, &schema{fields: []field{1: {kind: labelField}}}}, // Exemplar.
 }}
 
 // MaskPayload masks an uncompressed protobuf request, including the records that a decoder would reject. It returns
@@ -158,6 +160,7 @@ func (m *Masker) MaskLabels(labels map[string]string) (maskedLabels map[string]s
 	if !isChanged {
 		return labels, false
 	}
+	m.maskTemplatedLabels(labels, maskedLabels)
 	return maskedLabels, true
 }
 

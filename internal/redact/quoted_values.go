@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 // A report can quote the value of an attribute without its key, as in "Version 1.4.2 of checkout". An erasure therefore
@@ -19,7 +21,7 @@ const (
 	minQuotedValueBytes = 3
 )
 
-// AttributeValue is a value that an attribute rule has masked.
+// AttributeValue is a value that a rule has masked by its key or its context.
 type AttributeValue struct {
 	RuleIndex int // Among the attribute rules.
 	Text      string
@@ -54,6 +56,12 @@ func (c *ValueCollector) addValue(ruleIndex int, text []byte) {
 		firstLine, _, _ := strings.Cut(strings.TrimSpace(string(text)), "\n") // A report quotes no more.
 		c.addText(ruleIndex, string(text))
 		c.addText(ruleIndex, firstLine)
+	}
+}
+
+func (c *ValueCollector) addRanges(text []byte, ranges []byteRange) {
+	for _, match := range ranges {
+		c.addText(0, string(text[match.start:match.end]))
 	}
 }
 
@@ -96,17 +104,47 @@ func (m *Masker) collectTemplate(template, body, maskedBody []byte) {
 	}
 }
 
+// collectSpanName is collectTemplate for the name of an operation. It adds the text between two variable words, because
+// a report also spells those as a regular expression.
+func (m *Masker) collectSpanName(name, maskedName []byte) {
+	const separators = "/ ?=&,():"
+	isSeparator := func(character rune) bool { return strings.ContainsRune(separators, character) }
+	for segment := range bytes.SplitSeq(summary.AppendMaskedName(nil, name), []byte(summary.NameMask)) {
+		if len(segment) == len(name) {
+			return
+		}
+		maskedSegment, _ := m.WithCollector(nil).MaskText(segment)
+		for word := range bytes.FieldsFuncSeq(maskedSegment, isSeparator) {
+			if bytes.Contains(name, word) && !bytes.Contains(maskedName, word) {
+				m.collector.addText(0, string(bytes.Trim(segment, separators)))
+			}
+		}
+	}
+}
+
 // isQuotable reports whether text, without its key, says anything about a value.
 func isQuotable(text string) bool {
 	return len(text) >= minQuotedValueBytes && !strings.Contains(text, maskPrefix) &&
 		text != "true" && text != "false" && text != "null"
 }
 
-// WithQuotedValues returns a Masker whose MaskProse and MaskJSON also mask values.
+// WithQuotedValues returns a Masker whose MaskProse and MaskJSON also mask values. Short numbers need their key if
+// there are many, as with CVVs: those equal counts, durations and status codes by chance.
 func (m *Masker) WithQuotedValues(values []string) *Masker {
+	const maxShortNumberCount = 16
 	result := *m
-	result.quotedValues = newValueSet(slices.Concat(m.quotedValues, values))
+	result.collectedValues = newValueSet(slices.Concat(m.collectedValues, values))
+	result.quotedValues = slices.DeleteFunc(slices.Clone(result.collectedValues), isShortNumber)
+	if len(result.collectedValues)-len(result.quotedValues) <= maxShortNumberCount {
+		result.quotedValues = result.collectedValues
+	}
 	return &result
+}
+
+func isShortNumber(text string) bool {
+	const maxDigitCount = 5
+	digits := strings.Replace(strings.TrimPrefix(text, "-"), ".", "", 1)
+	return len(digits) <= maxDigitCount && strings.Trim(digits, "0123456789") == ""
 }
 
 // valueSet is sorted results of foldText.

@@ -62,6 +62,8 @@ type Masker struct {
 	lacksTerms bool
 	// quotedValues are those of an erasure, and documentValues those of the current document.
 	quotedValues, documentValues valueSet
+	collectedValues              valueSet        // quotedValues, and the short numbers that it lacks.
+	templatedLabels              []string        // See WithTemplatedLabels.
 	collector                    *ValueCollector // Optional.
 	tenantRules                  *Masker         // Optional. See WithTenantRules.
 	scope                        Scope
@@ -77,6 +79,9 @@ type pattern struct {
 	needsLuhn  bool
 	program    *syntax.Prog
 	ruleIndex  int
+	isValue    bool // Its rule has a Value.
+	// needsContext is true if it can miss a value that it has matched in a row, once a report quotes that alone.
+	needsContext bool
 }
 
 // NewKey returns a random key for Compile.
@@ -102,7 +107,7 @@ func Compile(rules []Rule, key []byte) (*Masker, error) {
 			return nil, model.Errorf(model.CodeInvalidArgument, "rules[%d]: %v", index, err)
 		}
 		if len(m.patterns) > patternCount {
-			m.patterns[patternCount].ruleIndex = index
+			m.patterns[patternCount].ruleIndex, m.patterns[patternCount].isValue = index, rule.Value != ""
 		}
 	}
 	return m, nil
@@ -165,10 +170,15 @@ func compilePattern(text string) (result pattern, _ *syntax.Regexp, _ error) {
 			result.groups = append(result.groups, group)
 		}
 	}
+	result.needsContext = result.groups != nil || slices.ContainsFunc(program.Inst, isAnchor)
 	if result.groups == nil {
 		result.groups = []int{0}
 	}
 	return result, tree, nil
+}
+
+func isAnchor(instruction syntax.Inst) bool {
+	return instruction.Op == syntax.InstEmptyWidth && syntax.EmptyOp(instruction.Arg)&^syntax.EmptyWordBoundary != 0
 }
 
 // HasAttributeRule reports whether a rule selects values by their key, so that MaskText finds them only beside that.

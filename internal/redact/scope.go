@@ -19,9 +19,12 @@ type Scope struct {
 	UnmaskedUntil int64
 	// HasAllValues is true if the quoted values are all that the attribute rules have selected in the scope.
 	HasAllValues bool
+	// ResultTimes is those of the rows that rules have computed from the scope. See ForRuleRows.
+	ResultTimes model.TimeRange
 
 	receiveTime int64 // Of a log record without a time.
 	isResult    bool  // See ForResult.
+	isRuleRows  bool  // See ForRuleRows.
 }
 
 // WithScope returns a Masker with the rules of m for the records in scope.
@@ -46,13 +49,25 @@ func (m *Masker) WithReceiveTime(timeNanos int64) *Masker {
 // no record of the scope has had.
 func (m *Masker) ForResult(timeNanos int64) *Masker {
 	switch scope := &m.scope; {
-	case len(scope.Signals) == 0 && scope.hasAllRecords():
+	case !scope.isLimited():
 		return m
 	case timeNanos >= scope.UnmaskedUntil || scope.UnmaskedUntil == 0:
 		return nil
 	default:
 		return m.WithScope(Scope{Services: scope.Services, HasAllValues: scope.HasAllValues, isResult: true})
 	}
+}
+
+// ForRuleRows returns the Masker of the samples that rules have recorded, or nil without Scope.ResultTimes. Apart from
+// the rules with a Value, it masks only the values that have been collected in the scope. Payloads must be from rules.
+func (m *Masker) ForRuleRows() *Masker {
+	if m.scope.ResultTimes.IsEmpty() {
+		return nil
+	}
+	return m.WithScope(Scope{
+		Signals: []model.Signal{model.Metrics}, Services: m.scope.Services, Times: m.scope.ResultTimes,
+		HasAllValues: true, isResult: true, isRuleRows: true,
+	})
 }
 
 // CanBeQuotedBy reports whether a report can quote a record of the scope: it names the service of each.
@@ -65,12 +80,17 @@ func (m *Masker) CanBeQuotedBy(report []byte) bool {
 
 // isOutsideResultScope reports whether the value of a selected label is from no record of the scope.
 func (m *Masker) isOutsideResultScope(value []byte) bool {
-	if !m.scope.isResult || !m.scope.HasAllValues || !isQuotable(string(value)) {
+	if !m.scope.isResult || !m.scope.HasAllValues {
 		return false
 	}
-	_, isCollected := slices.BinarySearch(m.quotedValues, foldText(value))
+	if !isQuotable(string(value)) { // Stored rows are kept in doubt.
+		return m.scope.isRuleRows
+	}
+	_, isCollected := slices.BinarySearch(m.collectedValues, foldText(value))
 	return !isCollected
 }
+
+func (s *Scope) isLimited() bool { return len(s.Signals) > 0 || !s.hasAllRecords() }
 
 // HasSignal reports whether records of signal can be in the scope.
 func (s *Scope) HasSignal(signal model.Signal) bool {
@@ -100,7 +120,17 @@ func (s *Scope) selectRows(source *block.Block) []bool {
 	origins := source.FindColumn(block.ColumnOrigin, block.Bytes)
 	isSelected := make([]bool, source.RowCount)
 	for row, timeNanos := range source.GetTimes() {
-		isSelected[row] = s.hasTime(timeNanos) && s.hasService(block.GetOriginService(origins.GetBytes(row)))
+		isSelected[row] = s.hasTime(timeNanos) && s.hasOrigin(origins.GetBytes(row))
 	}
 	return isSelected
+}
+
+func (s *Scope) hasOrigin(origin []byte) bool {
+	service := block.GetOriginService(origin)
+	if !s.isRuleRows {
+		return s.hasService(service)
+	}
+	_, source, _ := block.SplitOriginAtSource(origin)
+	return bytes.HasPrefix(source, []byte(model.RuleSourcePrefix)) &&
+		(string(service) == semconv.UnknownService || s.hasJob(service))
 }

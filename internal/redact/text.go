@@ -49,6 +49,9 @@ func (m *Masker) maskText(text []byte, isIdentifier bool) (maskedText []byte, is
 		if len(ranges) == 0 {
 			break
 		}
+		if isIdentifier && m.collector != nil && m.scope.isLimited() { // See ForRuleRows.
+			m.collector.addRanges(text, ranges)
+		}
 		if passCount == maxPassCount {
 			return m.appendMask(nil, text, isIdentifier), true
 		}
@@ -97,16 +100,32 @@ func excludeDividedEscapes(ranges []byteRange, text []byte) []byteRange {
 
 // appendMatchRanges appends what the rules other than those of attributes find.
 func (m *Masker) appendMatchRanges(ranges []byteRange, text []byte) []byteRange {
-	if m.findsCards && len(text) >= minCardDigitCount {
-		ranges = appendEncodedCardRanges(appendCardRanges(ranges, text), text)
+	if rangeCount := len(ranges); m.findsCards && len(text) >= minCardDigitCount {
+		ranges = m.dropUncollectedRanges(appendEncodedCardRanges(appendCardRanges(ranges, text), text), rangeCount, text)
 	}
 	for index := range m.patterns {
-		rangeCount := len(ranges)
-		if ranges = m.patterns[index].appendRanges(ranges, text); m.collector != nil && len(ranges) > rangeCount {
-			m.collector.MatchedRules |= 1 << m.patterns[index].ruleIndex
+		current, rangeCount := &m.patterns[index], len(ranges)
+		if ranges = current.appendRanges(ranges, text); !current.isValue {
+			ranges = m.dropUncollectedRanges(ranges, rangeCount, text)
+		}
+		if m.collector == nil || len(ranges) == rangeCount {
+			continue
+		}
+		if m.collector.MatchedRules |= 1 << current.ruleIndex; current.needsContext && !current.isValue && !m.isProse {
+			m.collector.addRanges(text, ranges[rangeCount:])
 		}
 	}
 	return ranges
+}
+
+// dropUncollectedRanges filters the ranges from firstIndex on for ForRuleRows.
+func (m *Masker) dropUncollectedRanges(ranges []byteRange, firstIndex int, text []byte) []byteRange {
+	if !m.scope.isRuleRows {
+		return ranges
+	}
+	return ranges[:firstIndex+len(slices.DeleteFunc(ranges[firstIndex:], func(match byteRange) bool {
+		return m.isOutsideResultScope(text[match.start:match.end])
+	}))]
 }
 
 func (m *Masker) appendFieldRanges(ranges []byteRange, text []byte) []byteRange {
@@ -123,6 +142,9 @@ func (m *Masker) newFieldScanner() *fieldScanner {
 func (m *Masker) findFieldRanges(text []byte) (ranges []byteRange) {
 	scanner := m.newFieldScanner()
 	scanner.visitValue = func(keyIndex int, value []byte, location byteRange) {
+		if m.isOutsideResultScope(value) {
+			return
+		}
 		// The operand of a condition need not be a stored value.
 		if ranges = append(ranges, location); !m.isProse {
 			m.collector.addValue(keyIndex, value)

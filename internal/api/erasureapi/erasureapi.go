@@ -200,7 +200,7 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 	}
 	if entry.HasOmittedValues {
 		result.Remaining = append(result.Remaining,
-			fmt.Sprintf("the attributes exceed value_count=%d, total_bytes=%d or "+
+			fmt.Sprintf("the values that rules select by their context exceed value_count=%d, total_bytes=%d or "+
 				"size_bytes=%d, so reports, incidents and audit records can quote a value without its key; "+
 				"the rows are masked",
 				redact.MaxQuotedValueCount, redact.MaxQuotedTotalBytes, redact.MaxQuotedValueBytes))
