@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"sync"
@@ -90,6 +91,7 @@ func (s *Service) ListGroups(ctx context.Context, tenant string) ([]client.RuleG
 			}
 			status = newGroupStatus(state, "")
 		}
+		status.Failure = cmp.Or(status.Failure, current.describeDelay(&status.State, s.getTime(), s.options.Config.MaxWait))
 		result[index] = current.describe(status)
 		return nil
 	})
@@ -165,6 +167,19 @@ func (s *ruleSet) describeInvalidFiles() (groups []client.RuleGroup) {
 		}
 	}
 	return groups
+}
+
+// describeDelay returns a failure if the evaluation after state is later than its waits for data and for other groups
+// explain, and otherwise "".
+func (g *group) describeDelay(state *groupState, now time.Time, maxWait time.Duration) string {
+	previous := time.UnixMilli(state.Time)
+	if g.updatedAt.After(previous) {
+		previous = g.updatedAt
+	}
+	if delay := now.Sub(g.getTimeAfter(previous)); delay > maxWait+upstreamTimeout+state.Duration {
+		return fmt.Sprintf("its evaluations are behind by delay=%s, beyond max_wait=%s", delay.Round(time.Second), maxWait)
+	}
+	return ""
 }
 
 func (g *group) describe(status *groupStatus) client.RuleGroup {

@@ -2,11 +2,13 @@ package ruler
 
 import (
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
 
 func TestConcurrentListingsStayWithinTheMemoryPool(t *testing.T) {
@@ -42,6 +44,21 @@ func TestConcurrentListingsStayWithinTheMemoryPool(t *testing.T) {
 		}
 		if answerCount < testCase.minAnswerCount || answerCount > testCase.maxAnswerCount {
 			t.Errorf("answer_count=%d with %+v", answerCount, testCase)
+		}
+	}
+}
+
+func TestGroupFarBehindItsTimeIsNotHealthy(t *testing.T) {
+	const maxWait = 150 * time.Second
+	now := time.Date(2027, 1, 10, 12, 0, 0, 0, time.UTC)
+	for _, testCase := range []struct {
+		evaluationAge, editAge time.Duration
+		expectsFailure         bool
+	}{{time.Minute + maxWait, time.Hour, false}, {5 * time.Minute, time.Hour, true}, {time.Hour, time.Minute, false}} {
+		current := group{Group: rulefile.Group{Interval: time.Minute}, updatedAt: now.Add(-testCase.editAge)}
+		failure := current.describeDelay(&groupState{Time: now.Add(-testCase.evaluationAge).UnixMilli()}, now, maxWait)
+		if (failure != "") != testCase.expectsFailure {
+			t.Errorf("failure=%q with %+v", failure, testCase)
 		}
 	}
 }
