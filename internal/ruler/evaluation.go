@@ -59,7 +59,7 @@ func (e *evaluation) getQueryTime() time.Time { return e.time.Add(-e.group.Query
 func (e *evaluation) computeState(ctx context.Context, previous *groupState) (_ *groupState, err error) {
 	defer admission.RecoverPanic(&err)
 	defer e.options.Log.Queries.HoldEpoch(e.snapshot)()
-	ctx, request := admission.Start(ctx, admission.Read, e.group.tenant)
+	ctx, request := admission.Start(ctx, evaluationClass, e.group.tenant)
 	defer request.Finish()
 	e.overlay, e.series, e.editedAlerts = promquery.Overlay{}, seriesSet{}, e.group.listEditedAlerts(previous)
 	state := &groupState{Time: e.time.UnixMilli(), IsDeleted: e.group.isDeleted}

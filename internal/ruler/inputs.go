@@ -194,7 +194,7 @@ func (s *Service) getCoverage(
 	return s.coverages.GetOrCompute(ctx, key, func(ctx context.Context) ([]coverage.Coverage, int64, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		ctx, request := admission.Start(ctx, admission.Read, snapshot.Tenant)
+		ctx, request := admission.Start(ctx, evaluationClass, snapshot.Tenant)
 		defer request.Finish()
 		coverages, err := s.options.Coverage.GetWindowCoverage(ctx, snapshot, services, window)
 		return coverages, int64(len(key.services) + (len(coverages)+1)*entryBytes), err

@@ -16,7 +16,10 @@ import (
 )
 
 const (
-	commitTimeout = 15 * time.Second
+	// evaluationClass lets a tenant's rules take turns with investigations, which would starve admission.Read during an
+	// incident. maxTenantEvaluations bounds what they take from those.
+	evaluationClass = admission.Investigation
+	commitTimeout   = 15 * time.Second
 	// retryTimeout is the time for which a transient failure of a query delays its group before it becomes the result.
 	retryTimeout = 2 * time.Minute
 	// maxBacklog is the age of the oldest missed time that is still evaluated, beyond the wait for data. maxSlowBacklog
@@ -207,7 +210,7 @@ func (r *runner) evaluate(ctx context.Context, e *evaluation) (*groupState, erro
 func (r *runner) loadState(ctx context.Context, current *group) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	ctx, request := admission.Start(ctx, admission.Read, current.tenant)
+	ctx, request := admission.Start(ctx, evaluationClass, current.tenant)
 	defer request.Finish()
 	if err := r.options.Log.Sync(ctx, current.getStream()); err != nil {
 		return err

@@ -42,6 +42,8 @@ type Selector struct {
 	// KeptLabels are those for whose value in an element of the result only the selected series with that value matter.
 	KeptLabels OriginLabels
 	Slope      Direction // In which the result changes when the selected values rise.
+
+	acceptedValues map[string][]string // See listAcceptedValues.
 }
 
 // GetRequiredValue returns the value of an equality matcher of the label name, or "".
@@ -62,8 +64,8 @@ func (r *Rule) IsExcludedBy(matcher *labels.Matcher) bool {
 	}
 	return matcher.Name != "__name__" && !r.CreatesLabels && !matcher.Matches("") &&
 		!slices.ContainsFunc(r.Selectors, func(selector Selector) bool {
-			value := selector.GetRequiredValue(matcher.Name)
-			return value == "" || matcher.Matches(value)
+			values := selector.acceptedValues[matcher.Name]
+			return values == nil || slices.ContainsFunc(values, matcher.Matches)
 		})
 }
 
@@ -86,7 +88,7 @@ func parsePromQL(text string, promQL parser.Parser) (result Expression, _ error)
 			result.Selectors = append(result.Selectors, Selector{
 				Signal: model.Metrics, Matchers: selector.LabelMatchers, Window: max(now.Sub(time.UnixMilli(startMillis)), 0),
 				Range: max(selector.OriginalOffset+sumRanges(ancestors), 0), KeptLabels: findKeptLabels(node, ancestors),
-				Slope: findSlope(node, ancestors),
+				Slope: findSlope(node, ancestors), acceptedValues: listAcceptedValues(selector.LabelMatchers),
 			})
 		}
 		return nil
@@ -132,7 +134,7 @@ func describeLogQuery(query *syntax.Query, createsLabels bool, promQL parser.Par
 		}
 		result.Selectors = append(result.Selectors, Selector{
 			KeptLabels: selector.KeptLabels, Signal: model.Logs, Matchers: aggregation.Log.Matchers, Window: aggregation.Range + aggregation.Offset, Log: &aggregation.Log,
-			Range: aggregation.Range + aggregation.Offset,
+			Range: aggregation.Range + aggregation.Offset, acceptedValues: listAcceptedValues(aggregation.Log.Matchers),
 		})
 	}
 	return result, err
