@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/logtemplate"
 )
 
 // A report can quote the value of an attribute without its key, as in "Version 1.4.2 of checkout". An erasure therefore
@@ -107,9 +107,9 @@ func (m *Masker) collectTemplate(template, body, maskedBody []byte) {
 // collectSpanName is collectTemplate for the name of an operation. It adds the text between two variable words, because
 // a report also spells those as a regular expression.
 func (m *Masker) collectSpanName(name, maskedName []byte) {
-	const separators = "/ ?=&,():"
+	const separators = logtemplate.SpanNameSeparators
 	isSeparator := func(character rune) bool { return strings.ContainsRune(separators, character) }
-	for segment := range bytes.SplitSeq(summary.AppendMaskedName(nil, name), []byte(summary.NameMask)) {
+	for segment := range bytes.SplitSeq(logtemplate.AppendSpanName(nil, name), []byte(logtemplate.Placeholder)) {
 		if len(segment) == len(name) {
 			return
 		}

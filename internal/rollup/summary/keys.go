@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/logtemplate"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // NameMask replaces the variable words of a span name, so that "GET /orders/8731" is not a series of its own.
-const NameMask = "<*>"
+const NameMask = logtemplate.Placeholder
 
 // appendText appends a field of a key, with a space in place of each separator.
 func appendText(key, text []byte) []byte {
@@ -138,29 +139,8 @@ func parseOperation(operation *Operation, key *parsedKey, fields []int64) {
 	operation.Peer.Name, operation.Name = group, key.member
 }
 
-// AppendMaskedName appends name with NameMask in place of each number, and of each word with at least 4 digits.
-func AppendMaskedName(key, name []byte) []byte {
-	for len(name) > 0 {
-		length := bytes.IndexAny(name, "/ ?=&,():")
-		if length < 0 {
-			length = len(name)
-		}
-		digitCount := 0
-		for _, character := range name[:length] {
-			if '0' <= character && character <= '9' {
-				digitCount++
-			}
-		}
-		if digitCount >= 4 || (digitCount > 0 && digitCount == length) {
-			key = append(key, NameMask...)
-		} else {
-			key = append(key, name[:length]...)
-		}
-		end := min(length+1, len(name))
-		key, name = append(key, name[length:end]...), name[end:]
-	}
-	return key
-}
+// AppendMaskedName appends name with NameMask in place of its variable words.
+func AppendMaskedName(key, name []byte) []byte { return logtemplate.AppendSpanName(key, name) }
 
 func appendTemplateKey(key []byte, severity Severity, template []byte) []byte {
 	length := bytes.IndexAny(template, " "+levelSeparator)
