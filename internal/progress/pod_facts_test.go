@@ -58,7 +58,8 @@ func TestKubeStateMetricsStateFacts(t *testing.T) {
 				if fact, isFact := origin.GetFact(); isFact && fact.Time == testStartTime {
 					if fact.Kind == FactUnlisted {
 						fact.Name = fact.Name[:len(fact.Name)-TargetHashBytes]
-					} else if fact.Kind == FactScraped {
+					}
+					if fact.Kind == FactScraped {
 						fact.Name = nil
 					}
 					facts = append(facts, fmt.Sprintf("%s:%s", fact.Name, kindNames[fact.Kind]))
