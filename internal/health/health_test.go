@@ -107,9 +107,7 @@ func TestAssess(t *testing.T) {
 		},
 		{
 			"cold data without an object store",
-			func(inputs *Inputs) {
-				inputs.Failures = map[string]NodeFailures{"a": {}, "b": {LacksObjectStore: true}}
-			},
+			func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"b": {LacksObjectStore: true}} },
 			[3]bool{true, false, true}, []string{"object_store"},
 		},
 		{
@@ -135,10 +133,7 @@ func TestAssess(t *testing.T) {
 		},
 		{
 			"object store",
-			func(inputs *Inputs) {
-				refused := NodeFailures{ObjectStore: "denied", ObjectStoreAge: time.Minute}
-				inputs.Failures = map[string]NodeFailures{"a": {}, "b": refused}
-			},
+			func(inputs *Inputs) { inputs.Failures = map[string]NodeFailures{"b": {ObjectStore: "denied"}} },
 			[3]bool{true, false, true}, []string{"object_store"},
 		},
 	}

@@ -14,7 +14,8 @@ import (
 func AddReports(
 	observations catalog.Observations, nodes []*catalog.Node, reports map[string]NodeFailures,
 ) catalog.Observations {
-	observations.DamagedCopies, observations.IsBucketUnusable = ListDamagedCopies(reports), isBucketUnusable(reports)
+	observations.DamagedCopies = ListDamagedCopies(reports)
+	observations.IsBucketUnusable = len(listBucketReaders(nodes, reports)) == 0
 	observations.UnusableNodes = map[model.NodeID]bool{}
 	observations.Rejoining = map[model.NodeID]catalog.RejoiningReplicas{}
 	for _, node := range nodes {
@@ -25,24 +26,25 @@ func AddReports(
 	return observations
 }
 
-// isBucketUnusable is true if a node has found the objects missing, or if none has used the bucket since a failure
-// began. The nodes notice an outage at different times, so an earlier success of another node does not refute a
-// failure.
-func isBucketUnusable(reports map[string]NodeFailures) bool {
-	const never = time.Duration(math.MaxInt64)
-	successAge, failureAge, hasAnswer := never, never, false
+// listBucketReaders returns the nodes that have used the bucket since the latest failure of any node began, or none if
+// one has found the objects missing. The nodes notice an outage at different times, so an earlier success does not
+// refute a failure.
+func listBucketReaders(nodes []*catalog.Node, reports map[string]NodeFailures) (readers []model.NodeID) {
+	failureAge := time.Duration(math.MaxInt64)
 	for _, report := range reports {
-		switch hasAnswer = hasAnswer || report.Unreachable == ""; {
-		case report.Storage.LacksObjects:
-			return true
-		case report.Unreachable != "" || report.LacksObjectStore:
-		case report.ObjectStore != "":
+		if report.Storage.LacksObjects {
+			return nil
+		} else if report.ObjectStore != "" {
 			failureAge = min(failureAge, report.ObjectStoreAge)
-		default:
-			successAge = min(successAge, report.ObjectStoreAge)
 		}
 	}
-	return hasAnswer && successAge >= failureAge
+	for _, node := range nodes {
+		if report := reports[node.Name]; node.Up && report.Unreachable == "" && !report.LacksObjectStore &&
+			report.ObjectStore == "" && report.ObjectStoreAge <= failureAge {
+			readers = append(readers, node.ID)
+		}
+	}
+	return readers
 }
 
 func (a *assessment) isHealthy(id model.NodeID) bool { return a.observations.IsHealthy(a.nodes[id]) }
@@ -66,10 +68,25 @@ func (a *assessment) isSafe(inputs Inputs) bool {
 			return false
 		}
 	}
-	return (!inputs.HasColdData || !a.observations.IsBucketUnusable) &&
-		!slices.ContainsFunc(inputs.Parts, func(part *catalog.Part) bool {
-			return !part.IsMerged && !a.observations.IsReplicated(part, a.isHealthy)
-		})
+	return a.hasSpareCopies(inputs)
+}
+
+// hasSpareCopies reports whether every part keeps a reachable copy without any one node. An object is reachable only
+// through a node that can use the bucket.
+func (a *assessment) hasSpareCopies(inputs Inputs) bool {
+	readers := slices.DeleteFunc(listBucketReaders(inputs.Nodes, inputs.Failures), func(id model.NodeID) bool {
+		return !a.isHealthy(id)
+	})
+	lacksSpareCopy := func(part *catalog.Part) bool {
+		holderCount := 0
+		if a.observations.HasUsableObject(part) {
+			holderCount = len(readers)
+		}
+		return !part.IsMerged && holderCount+a.observations.CountFiles(part, func(id model.NodeID) bool {
+			return a.isHealthy(id) && (holderCount == 0 || !slices.Contains(readers, id))
+		}) < 2
+	}
+	return (!inputs.HasColdData || len(readers) > 1) && !slices.ContainsFunc(inputs.Parts, lacksSpareCopy)
 }
 
 // isUnreported is true for a new shard that has not reported its voters yet. It has no data.

@@ -81,6 +81,36 @@ func TestObjectIsACopyOnlyWhileTheBucketWorks(t *testing.T) {
 	}
 }
 
+func TestObjectIsSafeOnlyIfTheBucketOutlastsAnyNode(t *testing.T) {
+	refused, unset := NodeFailures{ObjectStore: "denied", ObjectStoreAge: time.Hour}, NodeFailures{LacksObjectStore: true}
+	onlyFirst := map[string]NodeFailures{"a": {}, "b": refused, "c": refused}
+	for name, testCase := range map[string]struct {
+		reports   map[string]NodeFailures
+		fileNodes []model.NodeID
+		isSafe    bool
+	}{
+		"cold, two nodes have the bucket":  {map[string]NodeFailures{"c": refused}, nil, true},
+		"cold, the others are refused":     {onlyFirst, nil, false},
+		"cold, another one has no bucket":  {map[string]NodeFailures{"b": refused, "c": unset}, nil, false},
+		"the same node has the only file":  {onlyFirst, []model.NodeID{1}, false},
+		"another node has the only file":   {onlyFirst, []model.NodeID{2}, true},
+		"the same and another have a file": {onlyFirst, []model.NodeID{1, 2}, true},
+	} {
+		inputs := newHealthyInputs()
+		inputs.Failures, inputs.HasColdData = testCase.reports, len(testCase.fileNodes) == 0
+		locations := []catalog.Location{{Tier: model.Cold}}
+		for _, id := range testCase.fileNodes {
+			locations = append(locations, catalog.Location{Node: id, Tier: model.Warm})
+		}
+		if !inputs.HasColdData {
+			inputs.Parts[0].Locations = locations
+		}
+		if result := Assess(inputs); result.Safe != testCase.isSafe {
+			t.Errorf("%s: health=%+v", name, result)
+		}
+	}
+}
+
 func TestShardWithoutAQuorumIsReadableOnlyWithItsSealedEntries(t *testing.T) {
 	for _, testCase := range []struct {
 		upCount                   int
