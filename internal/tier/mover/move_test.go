@@ -36,10 +36,11 @@ func (c *testCluster) createRewrittenParts(partCount int) {
 // longHotAge keeps the parts of createRewrittenParts hot.
 var longHotAge = Options{HotAge: 100 * day, WarmAge: 200 * day}
 
-func isAbsentFrom(node *testNode) func(*catalog.Part) bool {
+// isAbsentFrom matches a part with exactly fileCount files, none of which is on node.
+func isAbsentFrom(node *testNode, fileCount int) func(*catalog.Part) bool {
 	return func(entry *catalog.Part) bool {
 		_, exists := placer.FindLocation(entry.Locations, node.NodeID)
-		return !exists && len(entry.ListFiles()) >= placer.MinFileCount
+		return !exists && len(entry.ListFiles()) == fileCount
 	}
 }
 
@@ -82,7 +83,7 @@ func TestCopiesOfLostNodeAreReplacedAndDeletedWhenItReturns(t *testing.T) {
 		requireSuccess(t, err)
 	}
 	c.setLiveness(planner, false, true)
-	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(planner))
+	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(planner, catalog.MaxFileCount))
 	c.waitUntil("the garbage of the lost node is confirmed", func() bool { return len(c.state.ListGarbage()) == 0 })
 	c.startNode(planner, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})
 	c.waitUntilOnlyLiveCopiesRemain()
@@ -173,7 +174,7 @@ func TestDrainingKeepsTheOnlyIntactCopyUntilTheOtherIsRestored(t *testing.T) {
 	c.mustCommit(catalog.Command{
 		DrainNode: &catalog.DrainNodeCommand{Name: draining.NodeID.String(), Draining: true},
 	})
-	c.waitForAllParts("no copy is on the draining node", isAbsentFrom(draining))
+	c.waitForAllParts("no copy is on the draining node", isAbsentFrom(draining, placer.MinFileCount))
 	if !c.hasIntactCopies(entry.ID) {
 		t.Error("the draining node's copy was dropped while the other one was corrupt")
 	}

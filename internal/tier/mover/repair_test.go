@@ -20,7 +20,9 @@ import (
 
 // getSpareNode returns the first node without a copy of entry.
 func (c *testCluster) getSpareNode(entry *catalog.Part) *testNode {
-	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return isAbsentFrom(node)(entry) })]
+	return c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool {
+		return isAbsentFrom(node, placer.MinFileCount)(entry)
+	})]
 }
 
 func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
@@ -44,18 +46,36 @@ func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
 }
 
 func TestRepairAvoidsADiskThatRefusesCopies(t *testing.T) {
-	c := newTestClusterAtVersion(t, model.Version050, longHotAge, // Parts have no spare file.
-		repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: true, zone: "first"})...)
-	c.createRewrittenParts(5)
-	// The catalog prefers this node for its zone, but no write to it succeeds.
-	c.mustCommit(catalog.Command{RegisterNode: &catalog.Node{
-		Peer: rpctest.NewTransport(t, 4).Self(), Name: "failing", Zone: "second", Roles: hotAndWarm,
-		MaxVersion: model.MaxClusterVersion,
-	}})
-	lostNode := c.getNode(c.listLiveParts()[0].ListFiles()[0].Node)
-	lostNode.stop()
-	c.setLiveness(lostNode, false, true)
-	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(lostNode))
+	for name, testCase := range map[string]struct {
+		version                         model.ClusterVersion
+		nodeCount, lostCount, partCount int
+	}{
+		"second file at 0.5.0": {model.Version050, 3, 1, 5},
+		"second file":          {model.MaxClusterVersion, 4, 2, 1},
+		"third file":           {model.MaxClusterVersion, 4, 1, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestClusterAtVersion(t, testCase.version, longHotAge,
+				repeatNode(testCase.nodeCount, nodeConfig{roles: hotAndWarm, lacksObjectStore: true, zone: "first"})...)
+			c.createRewrittenParts(testCase.partCount)
+			// The catalog prefers this node for its zone, but no write to it succeeds.
+			c.mustCommit(catalog.Command{RegisterNode: &catalog.Node{
+				Peer: rpctest.NewTransport(t, 5).Self(), Name: "failing", Zone: "second", Roles: hotAndWarm,
+				MaxVersion: model.MaxClusterVersion,
+			}})
+			lostFiles := c.listLiveParts()[0].ListFiles()[:testCase.lostCount]
+			for _, file := range lostFiles {
+				c.getNode(file.Node).stop()
+			}
+			for _, file := range lostFiles {
+				c.setLiveness(c.getNode(file.Node), false, true)
+			}
+			for _, file := range lostFiles {
+				c.waitForAllParts("no copy is on the lost node",
+					isAbsentFrom(c.getNode(file.Node), testCase.nodeCount-testCase.lostCount))
+			}
+		})
+	}
 }
 
 func TestBatchIndexGetsASecondZoneOnAHalfFullDisk(t *testing.T) {
@@ -88,10 +108,11 @@ func TestRunningNodeThatIsLostGetsNoCopyAndPlansNothing(t *testing.T) {
 	c := newTestCluster(t, longHotAge, repeatNode(4, nodeConfig{roles: hotAndWarm, lacksObjectStore: true})...)
 	c.createRewrittenParts(5)
 	c.setLiveness(c.nodes[0], true, true)
-	if entry := c.flush(0, c.buildBlock("a", 0, 1)); !isAbsentFrom(c.nodes[0])(entry) || c.nodes[0].isPlanner() {
+	hasAllFilesElsewhere := isAbsentFrom(c.nodes[0], catalog.MaxFileCount)
+	if entry := c.flush(0, c.buildBlock("a", 0, 1)); !hasAllFilesElsewhere(entry) || c.nodes[0].isPlanner() {
 		t.Errorf("locations=%+v, planner=%s, expected neither on the lost node", entry.Locations, c.nodes[0].getPlannerID())
 	}
-	c.waitForAllParts("no copy is on the lost node", isAbsentFrom(c.nodes[0]))
+	c.waitForAllParts("no copy is on the lost node", hasAllFilesElsewhere)
 	if c.setLiveness(c.nodes[0], true, false); !c.nodes[0].isPlanner() {
 		t.Error("the node does not plan after its recovery")
 	}
