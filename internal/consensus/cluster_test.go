@@ -91,7 +91,11 @@ type testNode struct {
 	machines      sync.Map
 	zonePeer      atomic.Pointer[model.Peer] // The other node of its zone, or nil.
 	spareBytesSum atomic.Int64               // Of all calls of Options.OnSpareChange.
-	outsideStamp  []byte
+
+	outsideStamp      []byte
+	outsideStampDelay time.Duration
+	isStampUnreadable atomic.Bool
+	isStampInvisible  atomic.Bool
 }
 
 type testCluster struct {
@@ -168,7 +172,8 @@ func (n *testNode) open() (*Host, error) {
 	return Open(Options{
 		FileSystem: n.disk, Transport: n.transport, SegmentBytes: 32 << 10,
 		ElectionTimeout: n.cluster.electionTimeout, StampPath: n.getStampPath(),
-		IsNodeLost: isLost, IsNodeRetired: isLost, FetchOutsideStamp: func() []byte { return n.outsideStamp },
+		IsNodeLost: isLost, IsNodeRetired: isLost,
+		FetchOutsideStamp: n.fetchOutsideStamp, OutsideStampDelay: n.outsideStampDelay,
 		OnSpareChange: func(sizeBytes int64) { n.spareBytesSum.Add(sizeBytes) },
 		ListZoneNodes: func() []model.Peer {
 			if peer := n.zonePeer.Load(); peer != nil {

@@ -58,7 +58,9 @@ type Options struct {
 	// StampPath is a file of this node in a file system in memory. Without it, a restart needs the voters' reports.
 	StampPath string
 	// FetchOutsideStamp returns a result of Host.EncodeOutsideStamp from storage outside the nodes, or nil. Optional.
-	FetchOutsideStamp func() []byte
+	FetchOutsideStamp func(context.Context) ([]byte, error)
+	// OutsideStampDelay is the longest time for which FetchOutsideStamp can miss a stamp that has been stored.
+	OutsideStampDelay time.Duration
 	Transport         *rpc.Transport
 	// NewStateMachine is called once for each replica, before its first Restore or Apply.
 	NewStateMachine func(*Group) StateMachine
@@ -101,9 +103,10 @@ type Host struct {
 	proposedBytes atomic.Int64 // Proposed and not yet applied, in all groups.
 	isDiskStalled atomic.Bool
 	isDiskHung    atomic.Bool
-	isRolledBack  atomic.Bool
 	firstNewGroup atomic.Pointer[GroupID] // See SetFirstNewGroup.
 	snapshotSlots chan struct{}           // Limits the snapshots that are in memory for sending.
+
+	isUnverified, isRolledBack, hasFoundRollback atomic.Bool // See outside_stamp.go.
 
 	pollTimes sync.Map                  // By model.NodeID, the time.Time of the last poll that the peer answered.
 	polledAt  atomic.Pointer[time.Time] // When a poll of a peer last arrived. Nil before the first.
@@ -135,7 +138,7 @@ func Open(options Options) (_ *Host, err error) {
 	if err := h.recoverFromDisk(); err != nil {
 		return nil, classifyDiskError(err)
 	}
-	h.checkOutsideStamp()
+	h.startOutsideStampCheck()
 	h.metrics.register(options.Registerer)
 	return h, nil
 }

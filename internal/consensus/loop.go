@@ -160,6 +160,7 @@ func (h *Host) tick() {
 		replica.group.applier.wakeIfQueued()
 		replica.tick()
 	}
+	h.clearRollbackIfRejoined()
 	if h.isDiskStalled.Load() {
 		return
 	}

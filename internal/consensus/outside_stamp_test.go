@@ -1,11 +1,25 @@
 package consensus
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wal/waltest"
 )
+
+func (n *testNode) fetchOutsideStamp(context.Context) ([]byte, error) {
+	switch {
+	case n.isStampUnreadable.Load():
+		return nil, errors.New("connection refused")
+	case n.isStampInvisible.Load():
+		return nil, nil
+	default:
+		return n.outsideStamp, nil
+	}
+}
 
 // commitThenRestoreDisks commits "acknowledged" while laggingNodes are down. It then stops all nodes, after they have
 // saved their outside stamps, and gives oldNodes their disks from before the commit.
@@ -105,4 +119,63 @@ func TestOnlyARecoveryContinuesWithALostAndAnOldDisk(t *testing.T) {
 	}
 	c.commit(testGroup, "after")
 	c.waitForEntry(testGroup, "after", old, lagging)
+}
+
+func TestUnreadStampOfAnOldDiskBesideALostOneIsKeptAndCheckedLater(t *testing.T) {
+	for _, cause := range []string{"outage", "visibility delay"} {
+		t.Run(cause, func(t *testing.T) {
+			c := startCluster(t, 3)
+			lost, old, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+			c.commit(testGroup, "before")
+			c.waitForEntry(testGroup, "before", c.nodes...)
+			c.commitThenRestoreDisks(c.nodes[1:2], c.nodes[2:])
+			c.mayDiverge.Store(true)
+			fault := &old.isStampUnreadable
+			if cause == "visibility delay" {
+				fault, old.outsideStampDelay = &old.isStampInvisible, time.Hour
+			}
+			fault.Store(true)
+			lagging.start()
+			clearStamps(lagging)
+			old.reboot()
+			lost.declareLost()
+			c.expectNoCommit()
+			if old.host.Load().EncodeOutsideStamp() != nil {
+				t.Error("the node has a stamp to write over the one that it has not read")
+			}
+			fault.Store(false)
+			c.waitUntil("the node finds the rollback", old.host.Load().IsRolledBack)
+			c.expectNoCommit()
+		})
+	}
+}
+
+func TestIntactDisksBesideALostOneContinueOnceTheirStampsAreRead(t *testing.T) {
+	c := startFiveVoters(t)
+	c.commitThenRestoreDisks(nil, nil)
+	survivors := c.nodes[1:]
+	for _, node := range survivors {
+		node.isStampUnreadable.Store(true)
+	}
+	c.nodes[0].declareLost()
+	rebootNodes(survivors...)
+	c.expectNoCommit()
+	for _, node := range survivors {
+		node.isStampUnreadable.Store(false)
+	}
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "acknowledged", survivors...)
+}
+
+func TestRebootWithoutALostDiskNeedsNoOutsideStamp(t *testing.T) {
+	c := startFiveVoters(t)
+	c.commitThenRestoreDisks(nil, nil)
+	for _, node := range c.nodes {
+		node.isStampUnreadable.Store(true)
+	}
+	rebootNodes(c.nodes[1:]...)
+	c.commit(testGroup, "after")
+	for _, node := range c.nodes[1:] {
+		c.waitUntil("the node has a stamp", func() bool { return node.host.Load().EncodeOutsideStamp() != nil })
+	}
 }

@@ -32,6 +32,7 @@ type report struct {
 	HeldSuspension suspensionID `cbor:",omitzero"`
 	// IsRolledBack means that the replica is known to have forgotten a part of its past. See Host.IsRolledBack.
 	IsRolledBack bool `cbor:",omitempty"`
+	IsUnverified bool `cbor:",omitempty"` // IsRolledBack can still become true. See Host.IsUnverified.
 
 	isOfLostDisk bool // The report is empty for that reason.
 }
@@ -96,6 +97,7 @@ func (h *Host) handleQuery(ctx context.Context, request queryRequest) (report, e
 			replica.advanceRejoin()
 		}
 		localReport := h.createReport(request.Group)
+		localReport.IsUnverified = h.awaitsVerification(request.Group)
 		localReport.IsRolledBack = h.mayHaveForgotten(request.Group)
 		localReport.IsCallerLost = h.isNodeLost(request.From.ID)
 		localReport.HeldSuspension = h.getHeldSuspension(replicaKey{node: request.From.ID, group: request.Group})

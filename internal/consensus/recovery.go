@@ -28,7 +28,7 @@ type ReplicaSummary struct {
 	CommitIndex   uint64
 	SnapshotIndex uint64
 	LastReplicaID uint64
-	IsRolledBack  bool `cbor:",omitempty"` // See Host.IsRolledBack.
+	IsRolledBack  bool `cbor:",omitempty"` // Or it can be. See Host.IsRolledBack and Host.IsUnverified.
 	// Voters has those of the committed and of the latest membership. The group needs a majority of both.
 	Voters [2][]model.Peer
 }
@@ -62,7 +62,7 @@ func (h *Host) SummarizeReplicas(ctx context.Context) (map[GroupID]ReplicaSummar
 					Voters: [2][]model.Peer{
 						r.store.getMembership(state.Commit).listPeers(false), latest.listPeers(false),
 					},
-					IsRolledBack: h.mayHaveForgotten(id),
+					IsRolledBack: h.awaitsVerification(id) || h.mayHaveForgotten(id),
 				}
 			}
 		}

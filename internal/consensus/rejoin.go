@@ -195,8 +195,6 @@ func (r *replica) tickRejoin() {
 	r.completeRejoinIfPossible()
 	if state.reports != nil {
 		r.publishRejoinStatus()
-	} else if r.host.IsRolledBack() {
-		r.host.clearRollbackIfRejoined()
 	}
 }
 

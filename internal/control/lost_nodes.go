@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
@@ -24,6 +25,8 @@ const (
 	declarationLifetime = 30 * time.Second
 	// broadcastTimeout bounds a call to nodes that may be unreachable.
 	broadcastTimeout = time.Second
+	// verificationTimeout is how long DeclareLost waits for restarted nodes to read their stamps in the bucket.
+	verificationTimeout = time.Minute
 )
 
 // AwaitedNode is an unreachable node without which restarted replicas cannot rule out that they have lost entries.
@@ -34,6 +37,8 @@ type AwaitedNode struct {
 	BlockedShards []model.ShardID `cbor:"4,keyasint" json:"blocked_shards"`
 	// IsAwaitedByOldDisk means that a waiting replica is on a disk that is known to be an old copy.
 	IsAwaitedByOldDisk bool `cbor:"5,keyasint,omitempty" json:"-"`
+	// IsAwaitedByUnverifiedDisk means that the bucket can still show that. See consensus.Host.IsUnverified.
+	IsAwaitedByUnverifiedDisk bool `cbor:"6,keyasint,omitempty" json:"-"`
 }
 
 // lossTracker knows which nodes are lost, and which ones the replicas wait for.
@@ -107,6 +112,7 @@ func (c *lossTracker) listLocallyAwaitedNodes(context.Context, struct{}) (nodes 
 	for _, group := range c.listGroups() {
 		for _, voter := range group.Status().AwaitedVoters {
 			awaitedNode := AwaitedNode{ID: voter.ID, BlocksCatalog: group.ID() == CatalogGroup}
+			awaitedNode.IsAwaitedByUnverifiedDisk = c.host.Load().IsUnverified()
 			awaitedNode.IsAwaitedByOldDisk = c.host.Load().IsRolledBack()
 			if node := c.getNewestState().GetNode(voter.ID); node != nil {
 				awaitedNode.Name = node.Name
@@ -226,7 +232,8 @@ func (c *lossTracker) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
 		nodesByID[awaitedNode.ID] = AwaitedNode{
 			ID: awaitedNode.ID, Name: cmp.Or(previous.Name, awaitedNode.Name),
 			BlocksCatalog: previous.BlocksCatalog || awaitedNode.BlocksCatalog, BlockedShards: slices.Compact(shards),
-			IsAwaitedByOldDisk: previous.IsAwaitedByOldDisk || awaitedNode.IsAwaitedByOldDisk,
+			IsAwaitedByOldDisk:        previous.IsAwaitedByOldDisk || awaitedNode.IsAwaitedByOldDisk,
+			IsAwaitedByUnverifiedDisk: previous.IsAwaitedByUnverifiedDisk || awaitedNode.IsAwaitedByUnverifiedDisk,
 		}
 	}
 	nodes := slices.AppendSeq([]AwaitedNode{}, maps.Values(nodesByID))
@@ -240,6 +247,25 @@ func (c *lossTracker) ListAwaitedNodes(ctx context.Context) []AwaitedNode {
 // DeclareLost retires a node that is down, so that the replicas that wait for it continue. Unless abandonsData is true,
 // it refuses a node with the last copy of a part.
 func (c *lossTracker) DeclareLost(ctx context.Context, name string, abandonsData bool) error {
+	for deadline := time.Now().Add(verificationTimeout); ; {
+		awaitedNodes := c.ListAwaitedNodes(ctx)
+		err := c.tryDeclareLost(ctx, name, abandonsData, awaitedNodes)
+		if !model.HasCode(err, model.CodeUnavailable) || !slices.ContainsFunc(awaitedNodes, func(node AwaitedNode) bool {
+			return node.Name == name && node.BlocksCatalog && node.IsAwaitedByUnverifiedDisk
+		}) {
+			return err
+		}
+		if time.Now().After(deadline) || admission.Sleep(ctx, broadcastTimeout) != nil {
+			return model.Errorf(model.CodeUnavailable, "a restarted node has not verified in the bucket that its data "+
+				"directory is current, which takes object_store.retry_timeout and a working bucket; repeat the command "+
+				"then or, if the bucket is permanently lost, run `epochstore admin recover %s`", name)
+		}
+	}
+}
+
+func (c *lossTracker) tryDeclareLost(
+	ctx context.Context, name string, abandonsData bool, awaitedNodes []AwaitedNode,
+) error {
 	var lostPeer model.Peer
 	for _, node := range c.getNewestState().ListNodes() {
 		if node.Name == name {
@@ -247,7 +273,7 @@ func (c *lossTracker) DeclareLost(ctx context.Context, name string, abandonsData
 		}
 	}
 	var blockingNames []string
-	for _, awaitedNode := range c.ListAwaitedNodes(ctx) {
+	for _, awaitedNode := range awaitedNodes {
 		if awaitedNode.Name == name && awaitedNode.IsAwaitedByOldDisk {
 			return model.Errorf(model.CodeConflict, "another node runs on an old copy of its data directory, so node "+
 				"name=%q can have the only copy of acknowledged batches; start it or, if it is permanently lost, run "+

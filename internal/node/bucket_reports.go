@@ -21,9 +21,7 @@ const (
 	stampPrefixFormat       = "clusters/%016x/stamps/"
 	lateBatchesPrefixFormat = "clusters/%016x/late-batches/"
 	// A member that has answered no poll for stampInterval lacks this node's current stamp.
-	stampInterval = 2 * time.Second
-	// stampFetchTimeout bounds the delay that an outage of the bucket adds to the start after a reboot.
-	stampFetchTimeout       = 2 * time.Second
+	stampInterval           = 2 * time.Second
 	lateBatchesTimeout      = 30 * time.Second
 	lateBatchesPollInterval = 30 * time.Second
 )
@@ -32,33 +30,31 @@ func (n *node) formatOwnKey(prefixFormat string, clusterID uint64) string {
 	return fmt.Sprintf(prefixFormat, clusterID) + n.transport.Self().ID.String()
 }
 
-// fetchOutsideStamp is consensus.Options.FetchOutsideStamp.
-func (n *node) fetchOutsideStamp() []byte {
-	clusterID := n.directory.identity.ClusterID
-	if n.objectMonitor.Client == nil || clusterID == 0 {
-		return nil
+// configureOutsideStamps lets the Raft host read the object of saveOutsideStamps.
+func (n *node) configureOutsideStamps(options *consensus.Options) {
+	objects, clusterID := n.objectMonitor.Client, n.directory.identity.ClusterID
+	if objects == nil || clusterID == 0 {
+		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), stampFetchTimeout)
-	defer cancel()
-	data, err := n.objectMonitor.Client.ReadSmallObject(ctx, n.formatOwnKey(stampPrefixFormat, clusterID))
-	if err != nil {
-		n.options.Logger.Warn("only the other nodes can verify that the data directory is current", "error", err)
+	options.OutsideStampDelay = objects.GetRetryTimeout()
+	options.FetchOutsideStamp = func(ctx context.Context) ([]byte, error) {
+		return objects.ReadSmallObject(ctx, n.formatOwnKey(stampPrefixFormat, clusterID))
 	}
-	return data
 }
 
 // saveOutsideStamps writes this node's stamp while some member does not witness it, and once after a rollback.
 func (n *node) saveOutsideStamps(ctx context.Context) error {
-	isOutdated := n.host.IsRolledBack()
+	hasWritten := false
 	for n.objectMonitor.Client != nil && admission.Sleep(ctx, stampInterval) == nil {
 		lacksWitness := slices.ContainsFunc(n.control.ListPeers(), func(peer model.Peer) bool {
 			return peer.ID != n.control.Self().ID && time.Since(n.host.GetOutgoingPollTime(peer.ID)) > stampInterval
 		})
 		data, clusterID := n.host.EncodeOutsideStamp(), n.control.State().GetCluster().ID
+		isOutdated := n.host.HasFoundRollback() && !hasWritten
 		if (lacksWitness || isOutdated) && data != nil && clusterID != 0 && n.objectMonitor.GetFailure() == nil {
 			// The probe reports a failure of the bucket.
 			err := n.objectMonitor.Client.WriteSmallObject(ctx, n.formatOwnKey(stampPrefixFormat, clusterID), data)
-			isOutdated = isOutdated && err != nil
+			hasWritten = hasWritten || err == nil
 		}
 	}
 	return nil

@@ -235,8 +235,9 @@ func (n *node) openHost() error {
 		IsNodeRetired: n.control.IsNodeRetired, IsNodeFenced: n.control.IsNodeFenced,
 		ListZoneNodes: n.control.ListZonePeers,
 		OnSpareChange: n.store.SetSpareLogBytes, OnSync: n.latencies.RecordSync, OnPoll: n.latencies.RecordRoundTrip,
-		GetRecentStall: n.latencies.GetRecentStall, FetchOutsideStamp: n.fetchOutsideStamp,
+		GetRecentStall: n.latencies.GetRecentStall,
 	}
+	n.configureOutsideStamps(&options)
 	return retryRead(context.Background(), func() (err error) {
 		n.host, err = consensus.Open(options)
 		return err

@@ -119,6 +119,9 @@ func (c *Client) ReadSmallObject(ctx context.Context, key string) (data []byte, 
 		data, err = io.ReadAll(body)
 		return err
 	})
+	if model.HasCode(err, model.CodeMisconfigured) {
+		err = c.confirmMissingKey(ctx, key, err)
+	}
 	return data, err
 }
 

@@ -27,7 +27,12 @@ func TestLookupThatGets403ConsultsTheListing(t *testing.T) {
 				_, _ = fmt.Fprint(writer, "<Error><Code>AccessDenied</Code></Error>")
 			}))
 			defer server.Close()
-			hasKey, err := createClient(t, Options{URL: server.URL}).HasKeyPerURL(t.Context(), []string{"marker"})
+			client := createClient(t, Options{URL: server.URL})
+			if data, err := client.ReadSmallObject(t.Context(), "marker"); data != nil ||
+				(err == nil) != (test.expectedMessage == "") {
+				t.Errorf("data=%q, error=%v, expected no data and message=%q", data, err, test.expectedMessage)
+			}
+			hasKey, err := client.HasKeyPerURL(t.Context(), []string{"marker"})
 			isExpected := err == nil
 			if test.expectedMessage != "" {
 				isExpected = model.HasCode(err, model.CodeMisconfigured) &&
