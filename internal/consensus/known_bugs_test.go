@@ -79,3 +79,27 @@ func TestTwoOldDisksBesideADownVoterLoseNoEntry(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "two_old_disks_beside_down_voter", violation)
 }
+
+// A test cannot copy a replica's memory. It ends the rejoins of the old disk and of the lagging node, which gives the
+// state of processes that have never stopped.
+func TestVMThatIsRevertedWithItsMemoryLosesNoEntry(t *testing.T) {
+	c := startCluster(t, 3)
+	intact, reverted := rollBackWithoutWitness(c)
+	c.mayDiverge.Store(true)
+	for _, node := range c.nodes {
+		if node != intact {
+			node.checkReplica(func(r *replica) bool {
+				r.rejoin.isWaiting = false
+				r.completeRejoin()
+				return true
+			})
+		}
+	}
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "after", reverted)
+	var violation error
+	if entries := reverted.getMachine(testGroup).listEntries(); !slices.Contains(entries, "acknowledged") {
+		violation = fmt.Errorf(`the group continues with entries=%q, which lack "acknowledged"`, entries)
+	}
+	knownbugtest.ExpectFailure(t, "vm_reverted_with_memory", violation)
+}

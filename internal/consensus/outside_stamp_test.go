@@ -179,3 +179,20 @@ func TestRebootWithoutALostDiskNeedsNoOutsideStamp(t *testing.T) {
 		c.waitUntil("the node has a stamp", func() bool { return node.host.Load().EncodeOutsideStamp() != nil })
 	}
 }
+
+func TestRollbackEndsWithTheLastReplica(t *testing.T) {
+	c := startCluster(t, 3)
+	old := c.nodes[1]
+	c.commit(testGroup, "before")
+	c.waitForEntry(testGroup, "before", c.nodes...)
+	c.commitThenRestoreDisks(c.nodes[1:2], nil)
+	old.reboot()
+	if !old.host.Load().IsRolledBack() {
+		t.Fatal("the node has not found the rollback")
+	}
+	old.checkReplica(func(r *replica) bool {
+		r.remove(r.store.getLatestMembership())
+		return true
+	})
+	c.waitUntil("the node has a stamp", func() bool { return old.host.Load().EncodeOutsideStamp() != nil })
+}

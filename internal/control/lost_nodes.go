@@ -250,9 +250,10 @@ func (c *lossTracker) DeclareLost(ctx context.Context, name string, abandonsData
 	for deadline := time.Now().Add(verificationTimeout); ; {
 		awaitedNodes := c.ListAwaitedNodes(ctx)
 		err := c.tryDeclareLost(ctx, name, abandonsData, awaitedNodes)
-		if !model.HasCode(err, model.CodeUnavailable) || !slices.ContainsFunc(awaitedNodes, func(node AwaitedNode) bool {
+		awaitsVerification := slices.ContainsFunc(awaitedNodes, func(node AwaitedNode) bool {
 			return node.Name == name && node.BlocksCatalog && node.IsAwaitedByUnverifiedDisk
-		}) {
+		})
+		if err == nil || !awaitsVerification || model.AsError(err).Code != model.CodeUnavailable {
 			return err
 		}
 		if time.Now().After(deadline) || admission.Sleep(ctx, broadcastTimeout) != nil {

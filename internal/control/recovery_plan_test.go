@@ -1,11 +1,13 @@
 package control
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -131,4 +133,28 @@ func TestFencedNodesAreNeverAskedForTheLeader(t *testing.T) {
 			t.Errorf("is_fenced=%t: is_asked=%t", isFenced, isAsked)
 		}
 	}
+}
+
+// Only a replica of the catalog keeps the fenced nodes across a restart.
+func TestRestartedNodeWithoutTheCatalogAsksNoFencedNode(t *testing.T) {
+	fenced := model.Peer{ID: 2, Address: "fenced"}
+	options := Options{Node: catalog.Node{Peer: model.Peer{ID: 1}}, SeedAddresses: []string{fenced.Address}}
+	access := newCatalogAccess(options)
+	access.state = newRecoveryState(t)
+	access.state.Apply(access.state.GetIndex()+1, catalog.EncodeCommand(catalog.Command{
+		Recover: &catalog.RecoverCommand{Nodes: []model.NodeID{2, 3}, IsCatalogRecovered: true},
+	}))
+	checkTargets := func(access *catalogAccess) error {
+		access.addresses.addAnnouncements(announcement{Peer: fenced})
+		for range 100 {
+			if access.chooseTarget(model.Peer{}).Address == fenced.Address {
+				return errors.New("the node asks a fenced node for the catalog")
+			}
+		}
+		return nil
+	}
+	if err := checkTargets(access); err != nil {
+		t.Fatal(err)
+	}
+	knownbugtest.ExpectFailure(t, "survivor_without_catalog_follows_fenced_nodes", checkTargets(newCatalogAccess(options)))
 }

@@ -15,4 +15,4 @@ An erasure takes precedence, and so does retention after a day. Objects that are
 
 **Cost.** With a node down, expired objects stay for up to a day longer.
 
-**Test.** `TestObjectsThatAnAbsentMemberListsOutlastTheirMerge`; `TestRecoveryGivesUpTheObjectsThatLostNodesHaveDeleted` for the rest.
+**Test.** `TestObjectsThatAnAbsentMemberListsOutlastTheirMerge` shows the fix, and fails without the retention. `TestRecoveryGivesUpTheObjectsThatLostNodesHaveDeleted` does not: it shows that objects which are deleted anyway are stated as lost.

@@ -12,4 +12,4 @@ Status: fixed
 
 **What remains.** A node without a replica of the catalog knows no fenced node at its start. It can follow them until they reach the bucket or a member that knows of the recovery.
 
-**Test.** `TestFencedNodesAreNeverAskedForTheLeader`, and 24 of 24 runs of the test above.
+**Test.** `TestFencedNodesAreNeverAskedForTheLeader`, and 24 of 24 runs of the test above. `TestRestartedNodeWithoutTheCatalogAsksNoFencedNode` is expected to fail; it shows only whom the node asks.

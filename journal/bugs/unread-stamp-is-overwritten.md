@@ -18,4 +18,4 @@ The host's tick now ends both states. A replica's tick did, so they outlasted th
 **Cost.** If lost and rebooted voters together are a quorum, the group waits 30 s longer by default, or until a bucket outage ends. Other restarts wait as before, so
 [two old disks beside a down voter](two-old-disks-beside-down-voter.md) are still missed if the first read fails.
 
-**Test.** `TestUnreadStampOfAnOldDiskBesideALostOneIsKeptAndCheckedLater`, `TestIntactDisksBesideALostOneContinueOnceTheirStampsAreRead`, and the opposite, `TestRebootWithoutALostDiskNeedsNoOutsideStamp`.
+**Test.** `TestUnreadStampOfAnOldDiskBesideALostOneIsKeptAndCheckedLater`, `TestIntactDisksBesideALostOneContinueOnceTheirStampsAreRead`, and the opposite, `TestRebootWithoutALostDiskNeedsNoOutsideStamp`. `TestRollbackEndsWithTheLastReplica` for the tick.
