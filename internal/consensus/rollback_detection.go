@@ -48,8 +48,10 @@ type verifyRequest struct {
 // verifyResponse has the current stamp of the receiver.
 type verifyResponse struct {
 	stamp
-	// MustStop means that each disk lacks the stamp that the other node remembers, and the caller started later.
+	// MustStop means that each disk lacks the stamp that the other node remembers, and the caller can have started later.
 	MustStop bool `cbor:",omitempty"`
+	// Uptime is that of the responder, with MustStop. It is zero before release 0.6.0.
+	Uptime time.Duration `cbor:",omitempty"`
 }
 
 // hostRecord is the durable state of a witness.
@@ -156,7 +158,10 @@ func (h *Host) startVerification(peer model.Peer) <-chan singleflight.Result {
 		current, err := rpc.Invoke[verifyRequest, verifyResponse](h.ctx, h.options.Transport, peer, rpc.Control,
 			methodVerify, verifyRequest{savedStamp, w.boots, time.Since(w.startTime)})
 		if err == nil && current.MustStop {
-			h.fail(fmt.Errorf("peer address=%s: %w", peer.Address, ErrCopiedCluster))
+			// A delay of the request makes this process look younger. The next verification then decides.
+			if current.Uptime == 0 || time.Since(w.startTime) < current.Uptime {
+				h.fail(fmt.Errorf("peer address=%s: %w", peer.Address, ErrCopiedCluster))
+			}
 			return nil, ErrCopiedCluster
 		}
 		w.mutex.Lock()
@@ -216,7 +221,7 @@ func (h *Host) handleVerify(_ context.Context, caller model.Peer, payload []byte
 			ErrStaleDisk, request.Position, request.BootNumber))
 	// Rollbacks within one history cannot make both disks lack what the other remembers.
 	case request.CallerUptime < time.Since(h.witness.startTime):
-		return wire.Marshal(verifyResponse{MustStop: true}), nil
+		return wire.Marshal(verifyResponse{MustStop: true, Uptime: time.Since(h.witness.startTime)}), nil
 	default:
 		h.fail(fmt.Errorf("peer address=%s: %w", caller.Address, ErrCopiedCluster))
 	}
