@@ -5,10 +5,17 @@ Generated by `go test ./test/project -update` from the title and the status line
 ## Open
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
+- [A new pod on a lagging host adds rows to a complete window](complete-window-ignores-lagging-source.md)
+- [Ends that coverage misses or misdates](ends-that-are-missed.md)
+- [A fact about a pod ends its namesake in another namespace](facts-ignore-namespace.md)
+- [One limit stands for all containers of a service](investigation-wrong-resource-limit.md)
+- [A late source is listed as current after an empty batch](late-source-is-current-after-empty-batch.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
+- [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
+- [Rule groups that record one metric name wait for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
 ## Limits
@@ -85,6 +92,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [No alert fired without the catalog](alerts-silent-without-catalog.md)
 - [Expired archived parts were deleted before the backup](archive-deletes-before-backup.md)
 - [The mask of an attribute deleted the rest of a line](attribute-mask-deletes-rest-of-line.md)
+- [An attribute rule left part of a value](attribute-rule-leaves-part-of-value.md)
 - [Attribute rules missed nested values, and were slow](attribute-rule-misses-json-and-url-values.md)
 - [The audit dropped records on a healthy cluster](audit-drops-records-of-a-burst.md)
 - [A flipped bit in the audit spool invented a request](audit-spool-damage-alters-records.md)
@@ -96,10 +104,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A slow bucket stayed unreadable after a short outage](buckets-slow-bucket-after-outage.md)
 - [A burst at a leader's restart was not limited](burst-at-restart-is-not-limited.md)
 - [A repeated listing could fail after its part was archived](cached-first-rows-lack-archived-entry.md)
+- [The card rule masked times, addresses and trace IDs](card-rule-masks-timestamps.md)
 - [The card rule missed spellings and lengths](card-rule-misses-spellings.md)
 - [An outage of the catalog counted as the senders' silence](catalog-outage-completes-windows.md)
 - [An outage of the catalog put current rows into the cold tier](catalog-outage-makes-rows-cold.md)
 - [Snapshots shared cached reads of different rows](change-listing-cache-ignores-erasure.md)
+- [Longer listings omitted rollbacks](change-listing-omits-rollback.md)
 - [Changed rules would have changed pinned results during an upgrade](changed-rules-under-old-snapshots.md)
 - [An application's watermark stayed in 1973](changes-agent-watermark-stays-in-1973.md)
 - [A lone aggregate got 429 on every attempt](changes-lone-query-always-gets-429.md)
@@ -116,8 +126,10 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A clock that had been ahead hid a later stall](clock-ahead-hides-later-stall.md)
 - [A closure or a second Prometheus hid a lagging host](closed-or-shared-source-hides-lag.md)
 - [A new node, or a lost bucket, left a shard without its batch index](cold-batch-index-blocks-ingest.md)
+- [No incident could be opened while a cold index was unreadable](cold-incident-index-blocks-new-incidents.md)
 - [A cold read tried only nodes without a route to the bucket](cold-read-tries-only-nodes-without-bucket.md)
 - [Reads waited a minute where a 503 was promised](cold-reads-hang-in-an-outage.md)
+- [New rule groups did not start while the bucket was down](cold-rule-state-blocks-new-rules.md)
 - [Two small faults of the command line](command-line-output.md)
 - [Three small faults of the command line, and an idle keyring](command-line-small-cases.md)
 - [The command line's window moved under a snapshot](command-line-times-under-snapshot.md)
@@ -152,6 +164,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`declare-lost` retired a running node with the last copies](declare-lost-accepts-running-node.md)
 - [A node that was declared lost deleted the only copy of batches](declared-lost-node-deletes-only-copy.md)
 - [One coverage read took twice a node's memory](declared-services-exhaust-memory.md)
+- [A delayed verification stopped the original of a copied cluster](delayed-verification-stops-original.md)
 - [A deleted or corrupt backup was not written again](deleted-backup-not-rewritten.md)
 - [A deleted pod never ended in a large scrape of kube-state-metrics](deleted-pod-in-large-scrape-never-ends.md)
 - [A deleted recording rule kept its series for 5 minutes](deleted-rule-keeps-its-series.md)
@@ -174,8 +187,10 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`--snapshot ''` read without a pin](empty-flag-selects-default.md)
 - [An empty setting disabled keys or the cold tier](empty-settings-disable-keys.md)
 - [An empty snapshot ID read without a pin](empty-snapshot-reads-unpinned.md)
+- [An empty value lost the rest of its line](empty-value-deletes-rest-of-line.md)
 - [An end of an instance hid its undelivered records](end-hides-backlog.md)
 - [A limited erasure masked arriving records outside its scope](erasure-masks-records-outside-its-scope.md)
+- [An erasure masked unrelated incidents and numbers](erasure-masks-unrelated-incident.md)
 - [An erasure missed quotes of values that rows had only in text](erasure-misses-value-without-key.md)
 - [An erasure of a time range inflated a counter](erasure-of-time-range-inflates-counter.md)
 - [Errors did not name the wait for a voter](errors-hide-the-awaited-voter.md)
@@ -231,6 +246,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An interrupted restore left the old backup for ever](interrupted-restore-keeps-stale-backup.md)
 - [An interrupted upload got a permanent 400](interrupted-upload-gets-400.md)
 - [A stored rule file that no longer parsed resolved its alerts](invalid-rule-file-resolves-alerts.md)
+- [The backlog of one topic was missed](investigation-backlog-of-one-topic.md)
 - [A backoff of clients counted as a recovery](investigation-backoff-is-recovery.md)
 - [An outage in the baseline counted as normal](investigation-baseline-contains-outage.md)
 - [A resource that only some instances exhausted was missed](investigation-busy-instances.md)
@@ -241,6 +257,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A host that had always failed hid a new one](investigation-chronic-host.md)
 - [no_anomaly for a tenant that had stopped](investigation-default-window-in-the-past.md)
 - [404 responses for deleted data were blamed on the caller](investigation-deleted-data.md)
+- [More requests, or a new mix, were failures in metrics](investigation-demand-is-failures-in-metrics.md)
 - [Sums that hid harm, or showed harm that was not there](investigation-diluted-harm.md)
 - [Undocumented conditions hid documented symptoms](investigation-documented-symptom-missed.md)
 - [Harm that had ended was a cause](investigation-ended-harm-is-cause.md)
@@ -253,21 +270,26 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The fault of one process "ended" between its exports](investigation-harm-ends-between-points.md)
 - [Another incident hid ongoing harm](investigation-harm-hidden-by-other-incident.md)
 - [Faults of the rules for partial losses, single processes and fast failures](investigation-harmless-changes.md)
+- [A harmless hypothesis hid an outage](investigation-harmless-hypothesis-hides-outage.md)
 - [A harmless release was blamed](investigation-harmless-release-blamed.md)
 - [An inherited fault hid a later one of the service itself](investigation-hidden-second-fault.md)
 - [Requests that hung lost their cause](investigation-hung-requests-lose-cause.md)
 - [A new pod or a harmless release was blamed for the change of a counter](investigation-instance-rates.md)
 - [A stalled callee left the scope](investigation-lagging-callee-leaves-scope.md)
+- [A large fleet missed lost requests against a given baseline](investigation-large-fleet-drops-lost-requests.md)
 - [Queue delay and missing spans vanished above 64 services](investigation-large-fleet-no-anomaly.md)
 - [The last scrape was not examined](investigation-last-scrape-ignored.md)
 - [Late records became a cause](investigation-late-signal-false-cause.md)
+- [The records that had arrived were a cause](investigation-late-subset-is-cause.md)
 - [Two limits gave no_anomaly without a gap](investigation-limits-without-gap.md)
 - [Turning debug logs off was a cause](investigation-log-level-change.md)
+- [A long window diluted an outage, with and without the index](investigation-long-window-dilutes-outage.md)
 - [Lost requests were missed, and rates misstated, with a point every minute](investigation-loss-with-uneven-phases.md)
 - [The loss of a third of the requests was missed](investigation-lost-throughput.md)
 - [CPU contention is reported as a service's fault (open)](investigation-machine-contention.md)
 - [A canary was missed above 64 services](investigation-missed-canary-large-fleet.md)
 - [The fall of a named counter was missed, or its release ruled out](investigation-named-counter.md)
+- [`no_anomaly` while every request failed](investigation-no-anomaly-is-the-default.md)
 - [A backlog was its own baseline, and a late consumer was unavailable](investigation-old-backlog.md)
 - [One restart, 42 minutes ago, was a cause](investigation-old-single-restart.md)
 - [Harm to one operation vanished after an hour](investigation-onset-over-an-hour-ago.md)
@@ -279,9 +301,11 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Requests that had not ended were lost demand](investigation-pending-requests.md)
 - [Periodic backlogs and memory were causes](investigation-periodic-load.md)
 - [An error flood of a quiet service gave no_anomaly](investigation-quiet-service-error-flood.md)
+- [Symptoms in raw records were searched in the last hour only](investigation-raw-reads-end-after-an-hour.md)
 - [A service was slow after an outage that failed fast](investigation-recovered-service-is-slow.md)
 - [The end of an outage was blamed as traffic](investigation-recovery-is-traffic.md)
 - [The relapse of a skipped step was missed](investigation-relapse-of-skipped-step.md)
+- [A baseline that had the fault cleared its release](investigation-release-inside-baseline.md)
 - [A misdated onset blamed or cleared a release](investigation-release-onset-misdated.md)
 - [A bad release was ruled out if its counters had a point every minute](investigation-release-with-minute-counters.md)
 - [Reports expired by the retention of `tenants.default`](investigation-report-expires-early.md)
@@ -290,6 +314,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A rolling release was not named](investigation-rolling-release-missed.md)
 - [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [A scale-down during rising demand stayed inconclusive](investigation-scale-down-during-growth.md)
+- [A scale-up was an outage](investigation-scale-up-is-outage.md)
 - [A bad release was ruled out](investigation-second-incident-ruled-out.md)
 - [The second wave of an overload was not blamed on the traffic](investigation-second-overload.md)
 - [Bad hosts gave no_anomaly](investigation-several-bad-hosts-no-anomaly.md)
@@ -297,12 +322,16 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A consumer that stopped was inconclusive](investigation-silent-consumer.md)
 - [A pause of a bursty template was a skipped step](investigation-skipped-step-healthy-service.md)
 - [A surge of a slow route hid the slowdown of another](investigation-slow-route-in-surge.md)
+- [Any request span discarded the latency and throughput in metrics](investigation-spans-suppress-metrics.md)
 - [Staleness markers entered the figures of evidence](investigation-staleness-markers.md)
 - [Harm that a tail sampler kept was removed as an artifact](investigation-tail-sampling-hides-harm.md)
 - [Wrong answers with 4,000 thin services](investigation-thin-services.md)
 - [A return to the usual level was harm](investigation-usual-levels.md)
+- [The version of one signal was compared with that of another](investigation-version-differs-by-signal.md)
 - [Windows beyond the data](investigation-window-beyond-data.md)
 - [Figures contradicted the data](investigation-wrong-figures.md)
+- [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
+- [Investigations delayed the alerts of other tenants](investigations-starve-alert-rules.md)
 - [Jaeger's dependencies omitted a parent outside the range](jaeger-dependencies-omit-distant-parents.md)
 - [Sampled Jaeger dependencies differed between requests](jaeger-dependencies-vary-under-pin.md)
 - [One link with a short ID failed every Jaeger search of its service](jaeger-invalid-link-fails-search.md)
@@ -331,11 +360,15 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A lagging host was retired by one marker, or with another gateway](live-origin-is-retired.md)
 - [The load generator leaked a pin at its end](loadgen-leaks-a-pin.md)
 - [A query's read of its own node's file had no timeout](local-read-has-no-deadline.md)
+- [An alert on the logs of a quiet service fired for a day](log-alert-of-quiet-service-never-resolves.md)
 - [The log filled the followers' disks, and the cluster stayed down](log-fills-disks-for-ever.md)
 - [Parts of the log were outside the backlog](log-is-outside-the-backlog.md)
 - [Log lines with number lists exhausted each merge worker](log-number-lists-kill-each-merge-worker.md)
+- [The template of a LogQL rule ran its query as PromQL](log-rule-template-runs-promql.md)
 - [LogQL's division by zero differed from Loki's](logql-division-by-zero.md)
+- [A LogQL filter on a scope's version or attribute found no line](logql-ignores-scope-labels.md)
 - [`json` extracted nothing from a truncated line](logql-omits-lines-with-invalid-json.md)
+- [The pipeline error of a LogQL query varied under one snapshot](logql-pipeline-error-varies.md)
 - [LogQL differed from Loki in seven small cases](logql-small-cases.md)
 - [Small cases of the Loki and Prometheus APIs](loki-and-prometheus-small-cases.md)
 - [Equal Loki lines of a stream with the label `instance` were dropped](loki-equal-lines-are-dropped.md)
@@ -344,6 +377,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The copy of a Loki label escaped its rule](loki-label-copy-escapes-masking.md)
 - [One log line exhausted a node in LogQL](loki-one-line-exhausts-node.md)
 - [A pushed line was not found by its own labels](loki-push-changes-labels.md)
+- [A pushed trace ID of 64 bits linked no trace](loki-short-trace-id-links-nothing.md)
 - [A Loki tail omitted punctual lines after a pause](loki-tail-omits-lines-after-a-pause.md)
 - [A Loki tail omitted lines without `dropped_entries`](loki-tail-omits-lines-silently.md)
 - [A Loki tail omitted lines that were over 2 minutes late](loki-tail-omits-very-late-lines.md)
@@ -358,6 +392,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A mask made a JSON body invalid](mask-makes-json-body-invalid.md)
 - [A changed mask hid the stored rows of a resend](masked-retry-doubles.md)
 - [A masked series counted as a new one](masked-series-counts-twice.md)
+- [MCP's `get_trace` omitted a failed span](mcp-trace-omits-failed-span.md)
 - [An unreachable copy of a directory and its node registered in turn](members-unreachable-copy.md)
 - [The merge backlog grew without refusals](merge-backlog-grows-without-refusals.md)
 - [A merge of large records exceeded the budget](merge-of-large-records-exceeds-memory.md)
@@ -392,6 +427,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A shard without a quorum failed other tenants' investigations](one-shard-outage-blocks-other-tenants.md)
 - [A stall was missed among other stops, or as the demand fell](one-stall-is-missed-among-stops.md)
 - [Cold rows returned to the warm tier, and an early restore hung](operator-small-cases-tiers.md)
+- [`order_by` misordered close sums beyond 2^63](order-by-rounds-large-sums.md)
 - [Pages of origins repeated without end](origin-pages-repeat.md)
 - [The original of a copied directory could lose batches](original-of-copied-directory.md)
 - [Concurrent OTLP exports exceeded the memory budget](otlp-export-exceeds-memory-budget.md)
@@ -403,6 +439,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An oversized retry got 413 although its rows were stored](oversized-retry-doubles.md)
 - [A panic in an RPC handler or over stored input stopped the node](panic-in-handler-stops-node.md)
 - [A partly copied keys file gave 401](partly-copied-keys-file-gives-401.md)
+- [The mask of a pattern divided a JSON escape](pattern-mask-breaks-json-escape.md)
 - [A paused catalog leader completed windows and set the time back](paused-catalog-leader-clocks.md)
 - [A paused planner left both copies of a part on one node](paused-planner-leaves-both-copies-on-one-node.md)
 - [An agent's old closure ended an application's stream before its backlog](pending-closure-ends-application-stream.md)
@@ -435,6 +472,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Regular expressions of PromQL and LogQL exceeded the memory budget](query-language-regexes-exceed-memory.md)
 - [One query took every node to 2.7 times its memory budget](query-memory-large-resource.md)
 - [`not in` on arrays, and enum numbers in filters](query-small-cases.md)
+- [The reads of a burst could wait without end](queued-reads-have-no-deadline.md)
 - [Raft files were never scrubbed](raft-snapshots-are-never-scrubbed.md)
 - [Two fixes of reads misbehaved during an upgrade](read-fixes-during-an-upgrade.md)
 - [A read got no answer while both copies were cut off](read-hangs-with-both-copies-cut-off.md)
@@ -443,6 +481,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A replacement was ready without replicas](ready-before-replacement-has-replicas.md)
 - [Rebalancing left some parts in one zone](rebalancing-skips-second-zone.md)
 - [A reboot during a drain left groups without fault tolerance](reboot-during-drain-loses-fault-tolerance.md)
+- [A recorded change was missing or misdated](recorded-change-is-missing.md)
 - [Protobuf records of another signal got a plain 200](records-of-another-signal-get-200.md)
 - [A stream could not skip its lost sequences after 10 minutes or a retirement](recovered-stream-cannot-skip.md)
 - [A recovery dropped a redaction rule and did not say so](recovery-drops-rules.md)
@@ -466,7 +505,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A replacement counted on a node that had stopped too](replacement-beside-silent-node.md)
 - [The replacement of a closed pod retired a stalled host](replacement-of-closed-instance-replaces-stalled-host.md)
 - [A report that was dated before retention was deleted](report-dated-before-retention.md)
+- [A report kept a value that a pattern had selected by its context](report-keeps-pattern-value.md)
 - [Reports and audit records stored values that a rule selects](report-stores-redacted-value.md)
+- [The log of a request was named as a release](request-log-becomes-trigger.md)
 - [A fleet-wide request waits for the rebuild of a rollup gap (open)](request-waits-for-rollup-gap.md)
 - [After a recovery, a resend was a duplicate of rows that were gone](resend-after-recovery-is-dropped.md)
 - [A resend from the printed restore point was stored twice](resend-from-restore-point-doubles.md)
@@ -517,8 +558,11 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A rule with over 10,000 alerts fired none](rule-above-alert-limit-fires-none.md)
 - [A rule that was deleted during a failover never resolved](rule-deleted-in-failover-never-resolves.md)
 - [An edit of a rule resolved its firing alert](rule-edit-resolves-firing-alert.md)
+- [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
+- [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
 - [The status called one copy safe, and four of five voters unsafe](safe-status-with-one-copy.md)
+- [The status was safe while only one node reached the bucket](safe-with-bucket-on-one-node.md)
 - [One disk that was emptied twice stopped a group for ever](same-disk-emptied-twice.md)
 - [A scale-down at a low rate was inconclusive](scale-down-at-low-rate-is-inconclusive.md)
 - [A scale-down hid later harm](scale-down-hides-later-harm.md)
@@ -534,6 +578,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A shard without a quorum failed the reads of all tenants](shard-without-quorum-fails-all-reads.md)
 - [A short alert never paged while its group caught up](short-alert-is-lost-in-catch-up.md)
 - [A bucket outage of 2 s failed a cold read that was under way](short-outage-fails-running-cold-read.md)
+- [Sign-in failed with three valid provider settings](sign-in-fails-with-valid-providers.md)
 - [A slow but working bucket failed cold queries](slow-bucket-fails-cold-reads.md)
 - [One stopped clock became the cluster time after downtime](slow-clock-sets-time-after-downtime.md)
 - [A leader with a slow clock rejected current records after downtime](slow-leader-rejects-after-downtime.md)
@@ -558,6 +603,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The status ignored expired parts that a pin reads](status-ignores-pinned-parts.md)
 - [A Go `Stream` of a host with an unusual name lost its source](stream-of-non-ascii-host.md)
 - [Suspected losses that did not occur](suspected-storage-losses.md)
+- [A table printed the aggregate in the group's column](table-mixes-group-and-aggregate.md)
 - [The store's own refusals counted as the senders' silence](throttled-collector-completes-windows.md)
 - [Lost objects stopped all cold writes and backups](tiers-lost-objects-block-cold-tier.md)
 - [The first upgraded node could commit an object under a mistyped prefix](tiers-mistyped-prefix-during-upgrade.md)
@@ -573,12 +619,14 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Charts and evidence merged counters that differ only in their resource or scope](ui-counter-streams-of-one-process.md)
 - [A chart spread a burst over the idle time before it](ui-delta-without-interval.md)
 - [The web UI showed 0/s for a busy service](ui-long-ranges-omit-newest-step.md)
+- [The web UI lost a typed note](ui-loses-typed-note.md)
 - [The explorer read `<>` as `<`](ui-not-equal-operator.md)
 - [The web UI repeated rows after a cursor had expired](ui-pages-repeat-rows.md)
 - [Unnoticed corruption and a lost machine lose rows](undetected-corruption-and-lost-node.md)
 - [Copies from before `finalize-upgrade` overwrote the original's objects](unfinalized-copies-overwrite-objects.md)
 - [Unlisted objects stayed for ever on a shared prefix](unlisted-objects-on-shared-prefix.md)
 - [An export without a snapshot was aborted after 2 minutes](unpinned-export-aborts-after-two-minutes.md)
+- [An unread stamp was overwritten, and an old disk lost batches](unread-stamp-is-overwritten.md)
 - [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
 - [Files that a restarted node had not verified were not reported](unverified-files-not-reported.md)
 - [The upgrade to 0.3.0 changed the derived source](upgrade-changes-derived-source.md)
