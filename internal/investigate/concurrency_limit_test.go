@@ -2,12 +2,15 @@ package investigate
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -46,7 +49,7 @@ func (c *simulatedCluster) startRequest(t *testing.T, kind analysisKind, bucketD
 		ctx, finish, err := c.limits.startAnalysis(t.Context(), kind)
 		if err == nil {
 			_, err = runWithDeadline(ctx, startTime, c.limits.isOverloaded, func(ctx context.Context) (*struct{}, error) {
-				time.Sleep(bucketDelay)
+				_ = admission.Sleep(ctx, bucketDelay) // The result is the error of ctx.
 				c.addRunning(1)
 				defer c.addRunning(-1)
 				for remaining := cpuTime; remaining > 0 && ctx.Err() == nil; remaining -= sliceDuration {
@@ -183,5 +186,21 @@ func TestRetryAfterFollowsTheRateOfRefusals(t *testing.T) {
 				t.Errorf("interval=%s: retry_after=%s, expected %s", phase.interval, retryAfter, phase.expected)
 			}
 		}
+	})
+}
+
+func TestKnownBugWaitsForRollupsHaveNoDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rebuildDelay = time.Minute // The overload signal cannot tell it from a wait for the bucket.
+		cluster, startTime := newSimulatedCluster(), time.Now()
+		for range initialAnalysisLimit {
+			cluster.startRequest(t, analysisKind{tenant: "tenant"}, rebuildDelay, 0)
+		}
+		cluster.requests.Wait()
+		var violation error
+		if elapsed := time.Since(startTime); elapsed > requestTimeout {
+			violation = fmt.Errorf("concurrent requests took elapsed=%s, above timeout=%s", elapsed, requestTimeout)
+		}
+		knownbugtest.ExpectFailure(t, "investigations_collapse_around_zone_outage", violation)
 	})
 }
