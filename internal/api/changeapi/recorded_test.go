@@ -70,6 +70,13 @@ var datedCases = []struct {
 		},
 	},
 	{
+		name: "the request logs of two services do not confirm each other",
+		addLogs: func(b *logBuilder) {
+			b.addRecord(700, newResource("cart", "cart-0"), "release of ledger hold completed from the cache", nil)
+			b.addRecord(705, newResource("ledger", "ledger-0"), "release of hold published to the topic", nil)
+		},
+	},
+	{
 		name:     "a slow rollout repeats one identifier",
 		addLogs:  func(b *logBuilder) { b.addRequestLogs(200, "applied config", "3fa9c1d") },
 		expected: "0 configuration 3fa9c1d [ledger] [ledger-0 ledger-1 ledger-2 ledger-3 ledger-4 ledger-5]",

@@ -71,6 +71,8 @@ type group struct {
 	isNamed bool
 	// isConfirmed means that another service, or another host with the same text, has logged it too.
 	isConfirmed bool
+	// isOnlyVague means that all its records are vague, and from services that log requests.
+	isOnlyVague bool
 }
 
 // link is a value that the records of a group have in common.
@@ -105,7 +107,7 @@ func (s *Search) joinRecords(records []Record) (groups []*group) {
 		if index < 0 {
 			groups = append(groups, added)
 		} else {
-			added = groupsByLink[links[index]].includeGroup(added)
+			added = groupsByLink[links[index]].includeGroup(added, links[index])
 			added.adoptIdentifier(&record, links[index], s.indexes[added.first.Service].IsTool)
 		}
 		for _, l := range links {
@@ -127,6 +129,7 @@ func (s *Search) newGroup(record Record) *group {
 		Services: record.targets, Hosts: record.hosts, Records: []Record{record}, RecordCount: 1,
 	}}
 	g.countsBySource = map[[3]string]int{{record.Service, record.Host + strings.Join(record.hosts, ""), record.Template}: 1}
+	g.isOnlyVague = record.isVague && s.indexes[record.Service].hasRequestLogs()
 	hasExactTargets := record.isDeclared && (len(record.targets) > 0 || record.Service == semconv.ChangeService)
 	if !hasExactTargets {
 		if g.Services = s.services.FindMentions(strings.Join(record.targets, " ")); len(g.Services) == 0 {
@@ -221,8 +224,8 @@ func (g *group) hasTemplate(added *group) bool {
 	})
 }
 
-// includeGroup adds a result of newGroup to g, and returns g.
-func (g *group) includeGroup(added *group) *group {
+// includeGroup adds a result of newGroup that shares l with g, and returns g.
+func (g *group) includeGroup(added *group, l link) *group {
 	if g.Kind.IsLifecycle() && added.Kind == semconv.ChangeRelease || !g.Kind.IsDeliberate() && added.Kind.IsDeliberate() {
 		g.Kind, g.ID = added.Kind, cmp.Or(added.ID, g.ID)
 	}
@@ -233,7 +236,11 @@ func (g *group) includeGroup(added *group) *group {
 	if added.isNamed || !g.isNamed || slices.Contains(g.Services, added.first.Service) {
 		g.Services, g.Hosts = sortDistinct(append(g.Services, added.Services...)), append(g.Hosts, added.Hosts...)
 	}
-	g.isConfirmed = g.isConfirmed || added.first.Service != g.first.Service ||
+	// The requests of two services can mention the same service or customer at about the same time.
+	g.isOnlyVague = g.isOnlyVague && added.isOnlyVague
+	canBeCoincidence := g.isOnlyVague &&
+		(l.maxGapNanos < maxIdentifierGap || added.first.canBeOfRequest || added.first.Template != g.first.Template)
+	g.isConfirmed = g.isConfirmed || added.first.Service != g.first.Service && !canBeCoincidence ||
 		added.first.Host != g.first.Host && added.first.Text == g.first.Text
 	g.isNamed = g.isNamed || added.isNamed
 	g.IsUntargeted = !g.isNamed && g.IsUntargeted && added.first.Host == g.first.Host
@@ -289,7 +296,7 @@ func (g *group) getTargetKey() string {
 func (s *Search) finishChange(g *group) {
 	isOnlySuggested := !g.isConfirmed && g.ID == "" && !g.first.isDeclared && !g.first.isKubernetes
 	isOfTool := s.indexes[g.first.Service].IsTool && !g.first.canBeOfRequest
-	if isOnlySuggested && !isOfTool && !semconv.StatesChange(g.GetText()) {
+	if isOnlySuggested && !isOfTool && (g.isOnlyVague || !semconv.StatesChange(g.GetText())) {
 		g.Kind = semconv.ChangeMessage
 	}
 	isSingleSource := true
