@@ -77,6 +77,15 @@ var datedCases = []struct {
 		},
 	},
 	{
+		name: "two requests of one customer are no change",
+		addLogs: func(b *logBuilder) {
+			for index, order := range []string{"o_120034", "o_120071"} {
+				b.addRecord(700+index, newResource("cart", fmt.Sprint("cart-", index)), "balance written to the outbox",
+					object{"merchant": "m_245073a8", "order": order})
+			}
+		},
+	},
+	{
 		name:     "a slow rollout repeats one identifier",
 		addLogs:  func(b *logBuilder) { b.addRequestLogs(200, "applied config", "3fa9c1d") },
 		expected: "0 configuration 3fa9c1d [ledger] [ledger-0 ledger-1 ledger-2 ledger-3 ledger-4 ledger-5]",

@@ -71,7 +71,7 @@ type group struct {
 	isNamed bool
 	// isConfirmed means that another service, or another host with the same text, has logged it too.
 	isConfirmed bool
-	// isOnlyVague means that all its records are vague, and from services that log requests.
+	// isOnlyVague means that all its records are vague or messages, and from services that log requests.
 	isOnlyVague bool
 }
 
@@ -129,7 +129,8 @@ func (s *Search) newGroup(record Record) *group {
 		Services: record.targets, Hosts: record.hosts, Records: []Record{record}, RecordCount: 1,
 	}}
 	g.countsBySource = map[[3]string]int{{record.Service, record.Host + strings.Join(record.hosts, ""), record.Template}: 1}
-	g.isOnlyVague = record.isVague && s.indexes[record.Service].hasRequestLogs()
+	g.isOnlyVague = (record.isVague || record.Kind == semconv.ChangeMessage) &&
+		s.indexes[record.Service].hasRequestLogs()
 	hasExactTargets := record.isDeclared && (len(record.targets) > 0 || record.Service == semconv.ChangeService)
 	if !hasExactTargets {
 		if g.Services = s.services.FindMentions(strings.Join(record.targets, " ")); len(g.Services) == 0 {
@@ -267,7 +268,9 @@ func (g *group) addRecord(added Record) {
 // adoptIdentifier takes the ID of g from the link by which record has joined it. An identifier that spreads from a tool,
 // or over the instances of a service, shows a change whatever the words are.
 func (g *group) adoptIdentifier(record *Record, l link, isFromTool bool) {
-	isOfInstances := record.Service == g.first.Service && record.Template == g.first.Template
+	isOfInstances := record.Service == g.first.Service && record.Template == g.first.Template &&
+		// Two requests of one customer differ in their other identifiers.
+		(!g.isOnlyVague || slices.Equal(listIdentifiers(record.Text), listIdentifiers(g.first.Text)))
 	if strings.Contains(l.value, "\x00") || record.Host == g.first.Host && record.Service == g.first.Service ||
 		!isFromTool && !isOfInstances {
 		return
