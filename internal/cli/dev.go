@@ -49,6 +49,12 @@ func newDevCommand() *cobra.Command {
 			if options.BasePort == 0 && !devcluster.Exists(options.Directory) {
 				options.BasePort = devcluster.DefaultBasePort
 			}
+			options.OnRefusedWrites = func(node *devcluster.Process, problems []client.Problem) {
+				command.Printf("The cluster runs at %s, but refuses writes. Waiting until it accepts them.\n", node.URL)
+				for _, problem := range problems {
+					command.Println(problem.Message, problem.Action)
+				}
+			}
 			cluster, err := devcluster.Start(ctx, options)
 			if client.HasStatus(err, http.StatusUnauthorized) || client.HasStatus(err, http.StatusForbidden) {
 				return fmt.Errorf("%s: %w", adminKeyRequirement, err)

@@ -20,6 +20,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 )
 
 // The defaults of `epochstore dev`.
@@ -34,6 +35,8 @@ const (
 	settingsVersion        = 1
 	startTimeout           = 2 * time.Minute
 	pollInterval           = 20 * time.Millisecond
+	writablePollInterval   = 200 * time.Millisecond
+	refusalReportDelay     = 2 * time.Second
 	nodeStopTimeout        = 10 * time.Second
 	objectStoreStopTimeout = 2 * time.Second
 )
@@ -52,6 +55,9 @@ type Options struct {
 	CommandPrefix []string // Precedes each node's command, such as {"taskset", "-c", "0-15"}.
 	// BeforeStart, if set, may change the processes before their first start.
 	BeforeStart func(*Cluster) error
+	// OnRefusedWrites, if set, makes Start wait without a timeout until the cluster accepts writes, which can take a
+	// restore. It is called once, with the first node and the critical problems, after refusalReportDelay.
+	OnRefusedWrites func(node *Process, problems []client.Problem)
 	// OnExit, if set, is called when a process exits without a call of Kill or Stop.
 	OnExit func(process *Process, err error)
 }
@@ -82,7 +88,7 @@ func Exists(directory string) bool {
 }
 
 // Start creates or resumes the cluster in options.Directory. It returns, and writes cluster.json, once the cluster
-// accepts writes. ctx applies to the start only; the caller must call Stop.
+// is ready. See Options.OnRefusedWrites. ctx applies to the start only; the caller must call Stop.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	cluster := &Cluster{options: options}
 	if err := cluster.start(ctx); err != nil {
@@ -123,10 +129,10 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	readyContext, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if !current.IsInitialized {
-		if err := c.initialize(ctx); err != nil {
+		if err := c.initialize(readyContext); err != nil {
 			return err
 		}
 		current.IsInitialized = true
@@ -134,8 +140,13 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.WaitUntilReady(ctx); err != nil {
+	if err := c.WaitUntilReady(readyContext); err != nil {
 		return err
+	}
+	if c.options.OnRefusedWrites != nil {
+		if err := c.waitUntilWritable(ctx); err != nil {
+			return err
+		}
 	}
 	return c.writeJSONFile(descriptionFileName, c)
 }
@@ -286,6 +297,23 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			return errors.New("a shard has no leader")
 		}
 		return err
+	})
+}
+
+func (c *Cluster) waitUntilWritable(ctx context.Context) error {
+	reportTime, isReported := time.Now().Add(refusalReportDelay), false
+	return c.pollProcess(ctx, c.Nodes[0], func(connection *client.Client) error {
+		status, err := connection.GetStatus(ctx)
+		if err != nil || status.Health.Writable {
+			return err
+		}
+		if !isReported && time.Now().After(reportTime) {
+			isReported = true
+			c.options.OnRefusedWrites(c.Nodes[0], slices.DeleteFunc(status.Health.Problems, func(problem client.Problem) bool {
+				return problem.Severity != client.SeverityCritical
+			}))
+		}
+		return cmp.Or(admission.Sleep(ctx, writablePollInterval), errors.New("the cluster refuses writes"))
 	})
 }
 
