@@ -100,7 +100,7 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 	summary := client.RestoreResult{ClusterID: formatClusterID(selected.getNewest().clusterID)}
 	if selected.point != nil {
 		summary.RestorePoint = time.Unix(0, selected.point.Metadata.Sharding.EndTime).UTC()
-		for _, loss := range selected.point.Metadata.Losses {
+		for _, loss := range slices.Concat(selected.point.Metadata.Losses, selected.listAbandonedTimes()) {
 			summary.EarlierGaps = append(summary.EarlierGaps, client.RecoveryGap{
 				Tenant: loss.Tenant, Start: time.Unix(0, loss.Times.Start).UTC(), End: time.Unix(0, loss.Times.End).UTC(),
 			})
@@ -108,6 +108,23 @@ func (s *Service) Restore(ctx context.Context, clusterID string) (client.Restore
 	}
 	summary.TierUsage = selected.getUsage()
 	return summary, nil
+}
+
+// listAbandonedTimes returns, for each tenant, the times of the parts that `declare-lost --abandon-data` has left
+// without a copy.
+func (s *source) listAbandonedTimes() (losses []catalog.Loss) {
+	timesByTenant := map[string]model.TimeRange{}
+	for index := range s.parts {
+		if entry := &s.parts[index]; len(entry.Locations) == 0 {
+			for _, segment := range entry.Segments {
+				timesByTenant[segment.Tenant] = timesByTenant[segment.Tenant].Union(segment.Times)
+			}
+		}
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(timesByTenant)) {
+		losses = append(losses, catalog.Loss{Tenant: tenant, Times: timesByTenant[tenant]})
+	}
+	return losses
 }
 
 // finishRestore follows an import. The cluster takes writes once all its shards can recognize a resend.

@@ -397,3 +397,21 @@ func TestIdleClusterWritesNoBackupAndLacksNoRestorePoint(t *testing.T) {
 		t.Errorf("last_written=%+v, lacks_point=%t, expected neither", c.lastWritten, c.state.LacksRestorePoint())
 	}
 }
+
+func TestRestoreListsTheTimesOfAbandonedParts(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	first := newPointCluster(t, objects, 1)
+	first.uploadPart(first.flushEntry())
+	abandoned := first.flushEntry()
+	abandoned.Locations = nil
+	requireSuccess(t, first.Write(t.Context()))
+	c := newPointCluster(t, objects, 2)
+	requireSuccess(t, c.commit(catalog.Command{Seal: &catalog.SealCommand{WallTime: 1e9, Elapsed: time.Second}}))
+	result, err := c.Restore(t.Context(), "")
+	requireSuccess(t, err)
+	segment := abandoned.Segments[0]
+	if gaps := result.EarlierGaps; len(gaps) != 1 || gaps[0].Tenant != segment.Tenant ||
+		gaps[0].Start.UnixNano() != segment.Times.Start || gaps[0].End.UnixNano() != segment.Times.End {
+		t.Errorf("gaps=%+v, expected the times of segment=%+v", gaps, segment)
+	}
+}
