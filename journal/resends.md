@@ -18,6 +18,11 @@ list of refused rows that a log entry already has.
 | Lacks the key | A file is lost | Likewise |
 | Lacks the key | A backup has rows of its times, and it continues no restored stream | The restored ones |
 
+A stream that a recovery has set back takes an old number for the next. So a numbered batch that can precede a recovery or a backup is looked up like any other.
+
+A row is missing only if no part that can return has its time and service. Beside an abandoned part or a damaged object, the batch gets 503 until the part
+returns or the operator accepts its loss. Metric points are compared after the tenant's current and former rules have masked both sides.
+
 In the last two cases the batch can be new, so equal rows count only if they identify it. Otherwise it is stored after a restore, as any batch without an
 identity is, and gets 409 beside a lost index, where it probably is a retry.
 
@@ -32,16 +37,20 @@ identity is, and gets 409 beside a lost index, where it probably is a retry.
 
 ## What the model found
 
-`TestResendsStoreEachRecordOnce` runs random sends, resends, flushes, merges, expiries, recoveries, abandoned parts, corrupt objects, erasures, changes of
-rules and limits, backups and restores against a shard and the real search. After each request it counts every record. 3,000 seeds pass, and 150 run in the suite.
-Removing any of eight conditions of the decision fails 11 to 132 of those.
+`TestResendsStoreEachRecordOnce` runs random sends, resends, flushes, merges, expiries, recoveries, lost logs, abandoned parts, corrupt objects, their return, erasures, changes of
+rules and limits, backups and restores against a shard and the real search. After each request it counts every record. Some batches have a record without a time or of a far future.
+2,000 seeds pass, and 150 run in the suite. `TestMaskedSeriesStandsForNoOtherSeries` does the same for metric points under changing rules.
 
 - The rows of one origin and 5 s were taken or left together, so that an equal line of another batch would not count. A resend under a lower limit divides such
   a group, and the next one doubled it. A row with a time finer than a millisecond now counts by itself.
 - A retry under lower limits claimed the records that it could not decode, although their object was corrupt.
+- So did one whose first attempt had rejected fewer records, but not none.
+- After a restore, the first resend made a source known that the backup's table lacked, and its later batches were not compared.
+- A batch that only advanced its stream forgot the rejections of its first attempt.
 
 ## Mistakes
 
+- Abandoned parts and damaged objects counted as lost, and the model never returned one. Both can return, and the resent rows then existed twice.
 - Every retry whose rows had only an object was searched for. After a restore that is every retry, and 14 kinds of sender got 550 refusals from the four search slots in
   3,287 resends. A row that the search failed to recognize would also have doubled, where the index alone was right. Such a retry now only checks that the
   objects and blocks are intact, and shares each check for 2 s.
@@ -57,4 +66,8 @@ New batches pay nothing, except within the times of a lost index or a restore.
 - After a restore, a batch in a new session with one coarse time and under four different bodies is stored again. It is the same request as a repeated line.
 - Records without a time cannot be found once the index with their arrival time is lost.
 - A rule that masks the service's name in only one attempt hides the rows.
-- If a damaged object returns, the rows that were resent meanwhile exist twice.
+- If an object returns after its loss was accepted, the rows that were resent meanwhile exist twice. No command deletes such a part with a stated gap.
+- A record without a time that a resend has stored again is doubled by the next, if only the index of that resend is lost, and a merge or a restore has since
+  raised the epoch of the first.
+- A label that an erasure has masked in the stored point, and a rule in the resent one, has two hashes, so the point is stored again. So is one that two
+  different rules have masked, and, after a restore, an erased one that a former rule selects.

@@ -268,7 +268,7 @@ func (a *attempt) decideByKeyLocked() decision {
 			a.batch.batchID, a.header.Stream.Source, a.header.Stream.Signal)}
 	case a.batch.records.NewestSentTime <= batchindex.Untimed:
 		return decision{duplicateSequence: a.findContentLocked(logEntry.contentKey)}
-	case a.header.IndexTime > max(a.leader.maxIndexTimes[getSourceKey(a.header.Stream)], a.table.spilledIndexTime):
+	case a.header.IndexTime > a.leader.maxIndexTimes[getSourceKey(a.header.Stream)] && !a.canBeSpilledLocked():
 		return decision{} // The common case: the batch is newer than all others of its source, so it is not a retry.
 	default:
 		return decision{duplicateSequence: a.findLocked(logEntry.contentKey, batchindex.GetInstant(a.header.IndexTime))}

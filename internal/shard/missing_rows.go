@@ -47,7 +47,7 @@ type rowDoubt struct {
 	attempts []earlierAttempt
 	// needsFlush means that the rows of one attempt are divided between the log and the parts.
 	needsFlush bool
-	// isSkipped means that the stream has skipped the batch's sequence number, so that no row is stored.
+	// isSkipped means that the stream has skipped the batch's sequence number, so that it is no conflict.
 	isSkipped bool
 	// A rowComparison is void once these have changed, because another attempt can have been stored.
 	version  batchindex.Version
@@ -64,6 +64,13 @@ func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
 	if contentKey == (batchindex.Key{}) || outcome.err != nil && !isConflict {
 		return doubt
 	}
+	// Its stream takes the batch for the next, but a recovery can have set the stream back.
+	isRepeatable := outcome == decision{} && a.header.Sequence != 0 && a.canPrecedeRecoveryLocked()
+	if isRepeatable {
+		if a.findContentLocked(contentKey); len(a.unanswered) > 0 {
+			return doubt
+		}
+	}
 	search := a.combineSearches(contentKey)
 	_, isInMemory := a.leader.sequences[contentKey]
 	_, isIDInMemory := a.leader.sequences[a.batch.entry.idKey]
@@ -72,14 +79,17 @@ func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
 		earlier.evidence, earlier.lastEpoch = hasKey, max(search.KeyEpoch, search.LostEpoch)
 		if a.batch.hasUntimedRow() {
 			earlier.receiveTime = a.findFirstReceiveTimeLocked()
+			if !isInMemory && search.LostEpoch >= search.KeyEpoch { // The lost file can have had a later attempt.
+				earlier.receiveTime = firstReceiveTime{}
+			}
 		}
-		if a.manager.getAttemptPresence(a.batch, earlier.receiveTime) == catalog.RowsHaveFiles {
+		if !isRepeatable && a.manager.getAttemptPresence(a.batch, earlier.receiveTime) == catalog.RowsHaveFiles {
 			return doubt
 		}
 		if isInMemory {
 			record := a.findRecordLocked(contentKey)
 			isFlushed := record.LogIndex <= getFlushedIndex(a.manager.options.Catalog, a.shard)
-			if !isFlushed && !record.IsPartial {
+			if !isFlushed && !record.IsPartial && !isRepeatable {
 				return doubt
 			}
 			earlier.lastEpoch, doubt.logIndex, doubt.needsFlush = anyEpoch, record.LogIndex, !isFlushed
@@ -91,7 +101,9 @@ func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
 		doubt.attempts, doubt.isSkipped = a.comparison.attempts, a.comparison.isSkipped
 		return doubt
 	case isConflict && a.table.Streams[a.header.Stream].hasSkipped(a.header.Sequence):
-		doubt.isSkipped = true
+		if doubt.isSkipped = true; a.manager.canBeInLostIndex(a.batch, search.LostEpoch) {
+			earlier.evidence, earlier.lastEpoch = hasLostIndex, search.LostEpoch
+		}
 	case isConflict && (search.LostEpoch != 0 || a.canLackBatch()):
 		earlier.evidence, earlier.lastEpoch = hasUsedSequence, search.LostEpoch
 	case isConflict:
@@ -178,7 +190,7 @@ func (a *attempt) canBeRestoredLocked() bool {
 		return a.batch.batchID != "" && header.IndexTime <= a.table.spilledIndexTime
 	}
 	maxIndexTime, isKnown := a.leader.maxIndexTimes[getSourceKey(header.Stream)]
-	return !isKnown || header.IndexTime <= maxIndexTime
+	return !isKnown || header.IndexTime <= maxIndexTime || a.canBeSpilledLocked()
 }
 
 // isRestored reports whether the session began in the cluster of a backup.
@@ -220,6 +232,10 @@ func (a *attempt) resolveDoubtLocked(
 	}
 	// A complete batch with a new identity is committed without rows, so that it advances its stream.
 	comparison.removeStoredRows(a.batch)
+	first := comparison.firstCounts
+	if comparison.isComplete && first != nil && int64(first[0]) > a.batch.Counts.RejectedCount {
+		a.batch.Counts.replaceStored(*first)
+	}
 	a.encodeBody()
 	receipt, err := a.commitLocked()
 	receipt.IsDuplicate = comparison.isComplete

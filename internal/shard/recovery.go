@@ -60,6 +60,25 @@ func (a *attempt) canHaveLostBatchesLocked() bool {
 	return a.header.Sequence > a.header.BaseSequence+1 && a.leader.measureGap(a.header.Stream) >= minLateResumeWait
 }
 
+// canPrecedeRecoveryLocked reports whether the batch can have been stored before a recovery of the shard. A backup does
+// not say whether its cluster had one.
+func (a *attempt) canPrecedeRecoveryLocked() bool {
+	if a.batch.getRowTimes().IsEmpty() || !a.canBeSpilledLocked() {
+		return false
+	}
+	state, stream := a.manager.options.Catalog.State(), &a.header.Stream
+	shard := state.GetShard(a.shard)
+	return shard != nil && shard.Recovery.Index != 0 &&
+		state.GetLeaseTime()-shard.Recovery.LeaseTime < lateResumeTimeout ||
+		a.manager.options.Store.CanHaveRestoredRows(stream.Tenant, stream.Signal, a.batch.getRowTimes())
+}
+
+// canBeSpilledLocked reports whether a stream that the table has lost can have stored the batch. A recovery bounds only
+// the times of stored records, and the index time can be that of a rejected one.
+func (a *attempt) canBeSpilledLocked() bool {
+	return a.table.spilledIndexTime != 0 && a.batch.GetOldestTime() <= a.table.spilledIndexTime
+}
+
 // measureGap returns the time since the first call for a stream that the table lacks.
 func (l *leaderState) measureGap(stream model.StreamKey) time.Duration {
 	if _, exists := l.gapStartTimes[stream]; !exists {

@@ -67,7 +67,7 @@ type modelBackup struct {
 // startCluster replaces the cluster by an empty one.
 func (m *resendModel) startCluster() {
 	m.clusterCount++
-	m.fakeCluster = newTestCluster(m.t)
+	m.fakeCluster, m.formerLocations = newTestCluster(m.t), map[model.PartID][]catalog.Location{}
 	m.raiseVersion()
 	store, err := tier.OpenStore(tier.Options{
 		Directory: m.t.TempDir(), Catalog: storeCatalog{node: m.leader}, Transport: m.transport, Objects: m.objects,
@@ -173,9 +173,14 @@ func (m *resendModel) expire() {
 
 // recoverCluster gives up parts and batch index files independently.
 func (m *resendModel) recoverCluster() {
+	m.giveUpParts(m.selectParts(2, func(*catalog.Part) bool { return true }))
+}
+
+func (m *resendModel) giveUpParts(parts []*catalog.Part) {
 	m.seal()
 	command := catalog.RecoverCommand{WallTime: testStartTime}
-	for _, entry := range m.selectParts(2, func(*catalog.Part) bool { return true }) {
+	for _, entry := range parts {
+		m.canLackKeys = m.canLackKeys || entry.Kind == catalog.BatchIndex
 		for _, location := range entry.Locations {
 			command.DeletedObjects = append(command.DeletedObjects, location.Copy)
 		}
@@ -186,7 +191,8 @@ func (m *resendModel) recoverCluster() {
 // abandonData leaves parts and batch index files as `declare-lost --abandon-data` does.
 func (m *resendModel) abandonData() {
 	for _, entry := range m.selectParts(3, func(*catalog.Part) bool { return true }) {
-		entry.Locations = nil
+		m.replaceLocations(entry, nil)
+		m.canLackKeys = m.canLackKeys || entry.Kind == catalog.BatchIndex
 	}
 	m.restartLeader()
 }
@@ -194,13 +200,64 @@ func (m *resendModel) abandonData() {
 // damageObject leaves a part with only a corrupt object.
 func (m *resendModel) damageObject() {
 	for _, entry := range m.selectParts(4, m.hasIntactRows) {
-		entry.Locations = m.applyCommand(catalog.Command{
+		m.replaceLocations(entry, m.applyCommand(catalog.Command{
 			Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Tier: model.Cold}}},
-		}).Locations
+		}).Locations)
 		key := bucket.GetObjectKey(entry.Locations[0].Copy)
 		m.requireSuccess(m.objects.Put(m.t.Context(), key, make([]byte, entry.SizeBytes)))
 	}
 	m.store.store.ClearCaches()
+}
+
+func (m *resendModel) replaceLocations(entry *catalog.Part, locations []catalog.Location) {
+	if m.formerLocations[entry.ID] == nil {
+		m.formerLocations[entry.ID] = entry.Locations
+	}
+	entry.Locations = locations
+}
+
+// returnParts gives the abandoned and the damaged parts their copies back, unless a recovery has deleted them.
+func (m *resendModel) returnParts() {
+	for id, locations := range m.formerLocations {
+		if entry := m.leader.state.GetPart(id); entry != nil {
+			entry.Locations = locations
+		}
+	}
+	clear(m.formerLocations)
+	m.store.store.ClearCaches()
+	for id, count := range m.countRecords() {
+		if m.limitCount(id, count) > 1 {
+			m.t.Fatalf("record=%d has count=%d after events: %v", id, count, m.events)
+		}
+	}
+}
+
+// resolveRefusal returns the unreadable parts or gives them up. It reports whether there were any.
+func (m *resendModel) resolveRefusal() bool {
+	parts := m.leader.state.ListParts(func(entry *catalog.Part) bool {
+		return entry.IsLive() && len(entry.Segments) > 0 && !m.hasIntactRows(entry)
+	})
+	if len(m.formerLocations) > 0 && m.random.IntN(2) == 0 {
+		m.events = append(m.events, "return")
+		m.returnParts()
+	} else {
+		m.events = append(m.events, "accept loss")
+		m.giveUpParts(parts)
+	}
+	return len(parts) > 0
+}
+
+// loseShardLog restarts the shard from its last flush, without its streams.
+func (m *resendModel) loseShardLog() {
+	m.flush()
+	m.requireSuccess(m.leader.commitCommand(catalog.Command{
+		Recover: &catalog.RecoverCommand{WallTime: testStartTime, Shards: []catalog.ShardRecovery{{}}},
+	}))
+	m.log = append(m.log, &fakeEntry{term: m.term})
+	manager := NewManager(Options{Transport: m.transport, Catalog: m.leader, Store: m.leader})
+	m.leader.snapshotIndex = uint64(len(m.log))
+	m.leader.snapshot = manager.EncodeRecoverySnapshot(0, m.leader.snapshotIndex)
+	m.restartLeader()
 }
 
 func (m *resendModel) writeBackup() {
@@ -252,7 +309,7 @@ func (m *resendModel) restore() {
 				batch.BatchID += "-again"
 			}
 		}
-		m.session = fmt.Sprint(m.clusterCount)
+		m.session, m.canLackKeys = fmt.Sprint(m.clusterCount), true
 	}
 	m.resendAll()
 }

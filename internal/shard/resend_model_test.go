@@ -1,10 +1,11 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/plog"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
@@ -24,9 +26,12 @@ import (
 type modelBatch struct {
 	Metadata
 	payload []byte
-	records []int64
+	records []int64 // Those with a valid time.
+	// untimedRecord is the value of a record without a time, or zero. invalidCount counts those of a far future.
+	untimedRecord, invalidCount int64
 	// wasRejected is set once a response has reported a rejection. A retry can repeat that.
 	wasRejected bool
+	wasSent     bool
 }
 
 // resendModel checks each response against the records that the parts and the log have before and after it.
@@ -43,10 +48,17 @@ type resendModel struct {
 	batches      []*modelBatch
 	session      string
 	sequence     uint64
+	sendCount    int64
+	canLackKeys  bool // An index has been given up, or the senders have new identities.
+	// needsIndex has the records without a time that only the newest index of their batch can identify.
+	needsIndex map[int64]bool
+	// formerLocations has those of the abandoned and the damaged parts, which can return.
+	formerLocations map[model.PartID][]catalog.Location
 
 	masker           *redact.Masker
 	limits           otlp.Limits
 	hasChangedLimits bool
+	changesLimits    bool
 }
 
 func (m *resendModel) requireSuccess(err error) {
@@ -89,6 +101,16 @@ func (m *resendModel) addBatch() {
 		}
 		batch.records = append(batch.records, id)
 	}
+	switch m.random.IntN(6) {
+	case 0:
+		records.AppendEmpty().SetTimestamp(pcommon.Timestamp(testStartTime + int64(9*model.Day)))
+		batch.invalidCount = 1
+	case 1:
+		if !m.changesLimits {
+			batch.untimedRecord = int64(10*number + 9)
+			records.AppendEmpty().Attributes().PutInt("record", batch.untimedRecord)
+		}
+	}
 	var err error
 	batch.payload, err = new(plog.ProtoMarshaler).MarshalLogs(logs)
 	m.requireSuccess(err)
@@ -123,12 +145,18 @@ func (m *resendModel) countRecords() map[int64]int {
 func (m *resendModel) sendAndVerify(source *modelBatch) {
 	before := m.countRecords()
 	payload := Payload{Body: source.payload, SentDigest: ComputeDigest(source.payload), Options: otlp.Options{
-		ReceiveTime: testStartTime + int64(time.Hour), MaxTime: math.MaxInt64, Limits: m.limits,
+		ReceiveTime: testStartTime + int64(time.Hour) + m.sendCount, MaxTime: testStartTime + int64(maxIndexTimeLead),
+		Limits: m.limits,
 	}}
+	m.sendCount++
 	payload.Body, _ = m.masker.MaskPayload(otlp.FormatOTLP, model.Logs, source.payload)
 	batch, err := DecodeBatch(&source.Metadata, payload, payload.Body)
 	m.requireSuccess(err)
 	receipt, err := m.leader.replica.manager.Append(m.t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
+	if err != nil && m.resolveError(source, err) {
+		m.sendAndVerify(source)
+		return
+	}
 	m.requireSuccess(err)
 	after, addedCount, missingCount, maxCount := m.countRecords(), 0, int64(0), 0
 	for _, id := range source.records {
@@ -136,7 +164,20 @@ func (m *resendModel) sendAndVerify(source *modelBatch) {
 			missingCount++
 		}
 	}
-	rejectedCount, violation := batch.Counts.RejectedCount, ""
+	rejectedCount, violation := batch.Counts.RejectedCount-source.invalidCount, ""
+	if id := source.untimedRecord; id != 0 {
+		hasTimedRecord := slices.ContainsFunc(source.records, func(record int64) bool { return before[record] > 0 })
+		if after[id] > before[id] && source.wasSent && (before[id] == 0 || !hasTimedRecord) {
+			m.needsIndex[id] = true
+		}
+		addedCount, maxCount = addedCount+after[id]-before[id], max(maxCount, m.limitCount(id, after[id]))
+		if after[id] == 0 {
+			missingCount++
+		}
+		if after[id] == before[id] && rejectedCount == 1 && missingCount == 1-int64(min(after[id], 1)) {
+			rejectedCount, missingCount = 0, 0 // The store need not find it, if it reports that.
+		}
+	}
 	switch {
 	case maxCount > 1:
 		violation = "a record is stored twice"
@@ -147,10 +188,35 @@ func (m *resendModel) sendAndVerify(source *modelBatch) {
 	case rejectedCount > 0 && m.limits == otlp.Limits{} && !source.wasRejected:
 		violation = "a valid record is rejected"
 	}
+	source.wasSent = true
 	if source.wasRejected = source.wasRejected || rejectedCount > 0; violation != "" {
 		m.t.Fatalf("%s: metadata=%+v records=%v receipt=%+v rejected_count=%d before=%v after=%v\nevents: %s", violation,
 			source.Metadata, source.records, receipt, rejectedCount, before, after, strings.Join(m.events, ", "))
 	}
+}
+
+// limitCount applies the documented limit for records without a time.
+func (m *resendModel) limitCount(id int64, count int) int {
+	if m.needsIndex[id] && m.canLackKeys {
+		return min(count, 1)
+	}
+	return count
+}
+
+// resolveError reports whether a sender or an operator can remove the cause of err, and does so.
+func (m *resendModel) resolveError(source *modelBatch, err error) bool {
+	refusal, _ := errors.AsType[*model.Error](err)
+	if refusal == nil || refusal.Code != model.CodeUnavailable {
+		return false
+	}
+	for _, batch := range m.batches {
+		if batch.Stream == source.Stream && batch.Sequence != 0 && batch.Sequence == refusal.ExpectedSequence {
+			m.sendAndVerify(batch)
+			stream := m.leader.replica.table.Streams[batch.Stream]
+			return stream != nil && stream.Sequence >= batch.Sequence
+		}
+	}
+	return strings.Contains(refusal.Message, "an earlier attempt can be in part=") && m.resolveRefusal()
 }
 
 func (m *resendModel) resendAll() {
@@ -174,7 +240,8 @@ func TestResendsStoreEachRecordOnce(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			m := &resendModel{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+			m := &resendModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), changesLimits: seed%2 == 1}
+			m.needsIndex = map[int64]bool{}
 			simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
 			m.requireSuccess(err)
 			server := httptest.NewServer(simulator)
@@ -193,6 +260,7 @@ func TestResendsStoreEachRecordOnce(t *testing.T) {
 				{"release", 3, func() { m.flushAndRelease(t) }}, {"restart", 1, m.restartLeader}, {"merge", 3, m.merge},
 				{"expire", 1, m.expire}, {"recover", 2, m.recoverCluster}, {"abandon", 1, m.abandonData},
 				{"damage", 1, m.damageObject}, {"rules", 2, m.changeRules}, {"erase", 1, m.erase},
+				{"return", 1, m.returnParts}, {"lose log", 1, m.loseShardLog},
 				{"backup", 2, m.writeBackup}, {"restore", 2, m.restore}, {"limits", int(seed % 2), m.changeLimits},
 			} {
 				for range kind.weight {
@@ -206,6 +274,7 @@ func TestResendsStoreEachRecordOnce(t *testing.T) {
 				next.run()
 			}
 			m.resendAll()
+			m.returnParts()
 		})
 	}
 }

@@ -15,8 +15,8 @@ const (
 	// minDistinctValueCount is the number of bodies or series from which one sender does not repeat a batch by chance.
 	minDistinctValueCount = 4
 
-	unknownRowsMessage = "an earlier attempt of this batch was stored, but its records without a time can have been " +
-		"deleted or lost since; if they are missing, send them in a new batch"
+	unknownRowsMessage = "an earlier attempt of this batch can have stored records that the store cannot identify, " +
+		"because they have no time, are masked or are repeated; if they are missing, send them in a new batch"
 )
 
 // rowComparison is the result of the search for the rows of a batch in doubt.
@@ -26,7 +26,7 @@ type rowComparison struct {
 	storedRows []uint32 // Ascending. The batch must not store them again.
 	// isComplete means that no row is to be stored. The first attempt has rejected any that storedRows lacks.
 	isComplete bool
-	// unknownRowCount counts those of storedRows that could not be searched for, and that can be missing.
+	// unknownRowCount counts those of storedRows that could not be identified, and that can be missing.
 	unknownRowCount int
 	firstCounts     *storedCounts
 	// The decoding without storedRows, if those are neither none nor all.
@@ -55,7 +55,7 @@ func (m *Manager) compareRows(ctx context.Context, batch *Batch, doubt rowDoubt)
 			}
 		}
 	}
-	c.isComplete = !doubt.isSkipped && c.rowCount-len(c.storedRows) <= admittedCount
+	c.isComplete = (!doubt.isSkipped || len(c.storedRows) > 0) && c.rowCount-len(c.storedRows) <= admittedCount
 	if !c.isComplete && admittedCount > 0 { // The sender can have sent the rejected records in a later batch.
 		own := doubt.attempts[len(doubt.attempts)-1]
 		own.source, query.LastEpoch = batch.entry.header.Stream.Source, 0
@@ -70,10 +70,18 @@ func (m *Manager) compareRows(ctx context.Context, batch *Batch, doubt rowDoubt)
 	return c, c.decodeRemainingRows(ctx, batch.sentPayload)
 }
 
+// attemptRows is the result of the search for the rows of one earlier attempt.
+type attemptRows struct {
+	rows            []uint32 // Ascending. It includes the skipped ones.
+	foundCount      int
+	skippedRows     []uint32 // Those without a time. For an oversized batch, only its length is valid.
+	unverifiedCount int      // See tier.RowQuery.AddUnverifiedRows.
+}
+
 // addStoredRows adds the rows of one earlier attempt to c.
 func (m *Manager) addStoredRows(
 	ctx context.Context, c *rowComparison, batch *Batch, earlier earlierAttempt, query tier.RowQuery,
-) (err error) {
+) error {
 	query.IsRestored = earlier.evidence == hasRestoredTime
 	if query.IsRestored && !batch.canIdentifyRows(earlier.evidence, listRowIndexes(c.rowCount)) {
 		return nil
@@ -87,7 +95,62 @@ func (m *Manager) addStoredRows(
 	if exactTime := earlier.receiveTime.exact; exactTime > payload.Options.MinTime {
 		payload.Options.ReceiveTime, skipsUntimedRows = exactTime, false
 	}
-	foundCount, skippedCount := 0, 0
+	result, err := m.searchAttempt(ctx, batch, payload, query, skipsUntimedRows)
+	if err == nil && query.IsRestored && len(result.rows) < c.rowCount && batch.hasUntimedRow() && batch.hasTimedRow() {
+		result, err = m.searchAttempt(ctx, batch, payload, query, true)
+	}
+	if err != nil {
+		return wrapSearchError(err)
+	}
+	unknownCount := result.unverifiedCount
+	if len(result.skippedRows) > 0 {
+		presence := m.getRowPresence(batch, earlier.receiveTime.getRange())
+		hasNoIndex := earlier.receiveTime == firstReceiveTime{}
+		if presence == catalog.RowsCanBeRemoved || presence == catalog.RowsCanBeDamaged && hasNoIndex {
+			unknownCount += len(result.skippedRows)
+		}
+	}
+	switch canBeNew := earlier.evidence >= hasLostIndex; {
+	case !canBeNew:
+	case result.foundCount == 0:
+		return nil
+	case result.identifiesBatch(batch, earlier.evidence):
+	case query.IsRestored:
+		return nil
+	case batch.entry.header.Sequence != 0: // A refusal would stop its stream.
+		unknownCount = len(result.rows)
+	default:
+		return model.Errorf(model.CodeConflict, "stored_count=%d of the batch's record_count=%d equal stored records, "+
+			"and the batch index that would show whether it is a retry is lost; send only the others",
+			len(result.rows), c.rowCount)
+	}
+	c.unknownRowCount, c.storedRows = max(c.unknownRowCount, unknownCount), uniteRows(c.storedRows, result.rows)
+	return nil
+}
+
+// identifiesBatch is Batch.canIdentifyRows. After a restore, the skipped rows add nothing to the found ones.
+func (r *attemptRows) identifiesBatch(batch *Batch, reason evidence) bool {
+	if reason != hasRestoredTime {
+		return batch.canIdentifyRows(reason, r.rows)
+	}
+	foundRows := slices.DeleteFunc(slices.Clone(r.rows), func(row uint32) bool {
+		_, isSkipped := slices.BinarySearch(r.skippedRows, row)
+		return isSkipped
+	})
+	return batch.canIdentifyRows(reason, foundRows) ||
+		len(r.rows) == batch.records.Records.RowCount() && batch.records.IsUnique(batch.sentPayload.Options.Format)
+}
+
+// searchAttempt searches for the rows of payload, which is that of batch with the options of an earlier attempt.
+func (m *Manager) searchAttempt(
+	ctx context.Context, batch *Batch, payload Payload, query tier.RowQuery, skipsUntimedRows bool,
+) (result attemptRows, err error) {
+	query.AddUnverifiedRows = func(rowCount int) {
+		if batch.oversized != nil {
+			rowCount += result.unverifiedCount
+		}
+		result.unverifiedCount = max(result.unverifiedCount, rowCount)
+	}
 	find := func(rows *block.Block) ([]uint32, error) {
 		var searchedRows, skippedRows []uint32
 		for row, rowTime := range rows.GetTimes() {
@@ -105,33 +168,17 @@ func (m *Manager) addStoredRows(
 			foundRows[index] = searchedRows[row]
 		}
 		if batch.oversized == nil { // Each call has another decoding of the same rows.
-			skippedCount = 0
+			result.skippedRows = nil
 		}
-		foundCount, skippedCount = foundCount+len(foundRows), skippedCount+len(skippedRows)
+		result.foundCount, result.skippedRows = result.foundCount+len(foundRows), append(result.skippedRows, skippedRows...)
 		return uniteRows(foundRows, skippedRows), err
 	}
-	var storedRows []uint32
 	if batch.oversized != nil {
-		storedRows, err = searchChunks(payload, find)
+		result.rows, err = searchChunks(payload, find)
 	} else {
-		storedRows, err = searchDecodings(ctx, payload, find)
+		result.rows, err = searchDecodings(ctx, payload, find)
 	}
-	switch canBeNew := earlier.evidence >= hasLostIndex; {
-	case err != nil:
-		return wrapSearchError(err)
-	case !canBeNew:
-	case foundCount == 0 || query.IsRestored && !batch.canIdentifyRows(earlier.evidence, storedRows):
-		return nil
-	case !batch.canIdentifyRows(earlier.evidence, storedRows):
-		return model.Errorf(model.CodeConflict, "stored_count=%d of the batch's record_count=%d equal stored records, "+
-			"and the batch index that would show whether it is a retry is lost; send only the others",
-			len(storedRows), c.rowCount)
-	}
-	if skippedCount > 0 && m.getRowPresence(batch, earlier.receiveTime.getRange()) == catalog.RowsCanBeRemoved {
-		c.unknownRowCount = skippedCount
-	}
-	c.storedRows = uniteRows(c.storedRows, storedRows)
-	return nil
+	return result, err
 }
 
 // wrapSearchError makes err retryable, because no failure of a search is the sender's fault. It keeps nil.

@@ -37,19 +37,23 @@ func (m *Manager) setFirstCounts(ctx context.Context, batch *Batch) error {
 	counts, first := &batch.Counts, batch.firstCounts
 	switch {
 	case first == nil || *first == counts.getStored():
-	case first[0] != 0:
-		counts.RejectedCount, counts.SampleCount = int64(first[0]), int64(first[1])
-		counts.HistogramCount, counts.ExemplarCount = int64(first[2]), int64(first[3])
-		counts.RejectedMessage = earlierRejectionMessage
-	case !m.canPrecedeStoredCounts(batch):
-		return m.clearRejections(ctx, batch)
+	case first[0] != 0 && int64(first[0]) >= counts.RejectedCount:
+		counts.replaceStored(*first)
+	case first[0] != 0 || !m.canPrecedeStoredCounts(batch):
+		return m.reduceRejections(ctx, batch, *first)
 	}
 	return nil
 }
 
-// clearRejections gives a duplicate the counts of a first attempt whose limits admitted every record, unless a record
+func (c *Counts) replaceStored(first storedCounts) {
+	c.RejectedCount, c.SampleCount = int64(first[0]), int64(first[1])
+	c.HistogramCount, c.ExemplarCount = int64(first[2]), int64(first[3])
+	c.RejectedMessage = earlierRejectionMessage
+}
+
+// reduceRejections gives a duplicate the counts of a first attempt whose limits admitted more records, unless a record
 // is gone that this attempt cannot store.
-func (m *Manager) clearRejections(ctx context.Context, batch *Batch) error {
+func (m *Manager) reduceRejections(ctx context.Context, batch *Batch, first storedCounts) error {
 	payload := batch.sentPayload
 	payload.Options.MinTime, payload.Options.MaxTime, payload.Options.RefusedRows = 0, 0, nil
 	payload.Options.Limits = otlp.Limits{MaxAttributeCount: math.MaxInt32, MaxNestingDepth: math.MaxInt32}
@@ -63,14 +67,22 @@ func (m *Manager) clearRejections(ctx context.Context, batch *Batch) error {
 		return err
 	}
 	if presence := m.getRowPresence(batch, times); presence != catalog.RowsHaveFiles {
+		admittedCount := max(int64(first[0])-counts.RejectedCount, 0) // Only the first attempt has rejected these.
+		query := tier.RowQuery{
+			ChecksOnlyDamage: presence == catalog.RowsCanBeDamaged, AcceptsPartialGroups: admittedCount > 0,
+		}
 		storedRows, err := searchChunks(payload, func(rows *block.Block) ([]uint32, error) {
-			return m.options.Store.FindStoredRows(ctx, rows, tier.RowQuery{ChecksOnlyDamage: presence == catalog.RowsCanBeDamaged})
+			return m.options.Store.FindStoredRows(ctx, rows, query)
 		})
-		if err != nil || int64(len(storedRows)) < counts.RecordCount {
+		if err != nil || int64(len(storedRows)) < counts.RecordCount-admittedCount {
 			return wrapSearchError(err)
 		}
 	}
-	batch.Counts = counts
+	if first[0] == 0 {
+		batch.Counts = counts
+	} else {
+		batch.Counts.replaceStored(first)
+	}
 	return nil
 }
 

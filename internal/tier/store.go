@@ -35,7 +35,6 @@ type Store struct {
 	rowSearchSlots *admission.Semaphore
 	restoredTimes  restoredTimes
 	intactChecks   *cache.Cache[intactCheck, struct{}]
-	absentObjects  sync.Map // By CopyID, the time.Time at which lookUpSearchedObject has first missed an object.
 	rewrites       sync.Map // The keys are the inputs of TrackRewrite, as *[]*catalog.Part.
 	// ListManifestParts is that of the Options.
 	ListManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error)

@@ -2,7 +2,6 @@ package tier
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,7 +15,6 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -86,6 +84,8 @@ type RowQuery struct {
 	// ChecksOnlyDamage returns all rows unless a part that can have them is damaged or lost. A row that an earlier
 	// release or a mask has changed beyond recognition then still counts as stored.
 	ChecksOnlyDamage bool
+	// AddUnverifiedRows, if set, gets the number of returned rows whose stored row can also be that of another series.
+	AddUnverifiedRows func(rowCount int)
 }
 
 // rowSearch is the state of FindStoredRows.
@@ -100,10 +100,13 @@ type rowSearch struct {
 	// unequalRows has the stored candidates that equal none of rows, but can by masks. Its keys are the hashes of the
 	// unmaskable values of rows.
 	unequalRows map[xxh3.Uint128][]maskableTexts
+	// series is nil unless the rows are metric points.
+	series          *seriesSearch
+	unreadableParts []unreadablePart
 }
 
 // FindStoredRows returns the ascending indexes of those of rows that have a row of their own in a live part that is not
-// damaged. That is equal apart from masks.
+// lost. That is equal apart from masks. It fails while another row can be in a part that is unreadable, but can return.
 func (s *Store) FindStoredRows(ctx context.Context, rows *block.Block, query RowQuery) ([]uint32, error) {
 	if rows.RowCount == 0 {
 		return nil, nil
@@ -123,15 +126,17 @@ func (s *Store) FindStoredRows(ctx context.Context, rows *block.Block, query Row
 		return nil, err
 	}
 	defer s.rowSearchSlots.Release(rows.Tenant, 1)
-	absenceError, err := s.searchParts(ctx, search)
-	if err != nil {
+	if err := search.loadMaskers(s.Catalog.State()); err != nil {
+		return nil, err
+	}
+	if err := s.searchParts(ctx, search); err != nil {
 		return nil, err
 	}
 	storedRows, err := search.listStoredRows(ctx)
-	if err == nil && len(storedRows) < rows.RowCount {
-		err = absenceError
+	if err != nil {
+		return nil, err
 	}
-	return storedRows, err
+	return storedRows, search.checkUnreadableParts(storedRows)
 }
 
 func newRowSearch(rows *block.Block, query RowQuery) *rowSearch {
@@ -159,33 +164,18 @@ func newRowSearch(rows *block.Block, query RowQuery) *rowSearch {
 	return search
 }
 
-// searchParts takes a part or a manifest file that is damaged for good for one without rows, because a refusal would
-// stop the batch's stream until an operator acts. It returns absenceError for one that can still appear.
-func (s *Store) searchParts(ctx context.Context, search *rowSearch) (absenceError, _ error) {
-	readUnlessDamaged := func(entry *catalog.Part, read func() error) error {
-		switch exists, remainingTime, err := s.lookUpSearchedObject(ctx, entry); {
-		case err != nil:
-			return err
-		case exists:
-			if err := read(); !model.HasCode(err, model.CodeCorrupt) {
-				return err
-			}
-		case remainingTime > 0:
-			absenceError = model.Errorf(model.CodeUnavailable, "the object with key=%s is missing or truncated, and is "+
-				"skipped after wait=%s", bucket.GetObjectKey(entry.Locations[0].Copy), remainingTime.Round(time.Second))
-		}
-		return nil
-	}
+// searchParts skips the unreadable parts and manifest files, and adds them to search.unreadableParts.
+func (s *Store) searchParts(ctx context.Context, search *rowSearch) error {
 	parts, err := s.listSurvivingParts(ctx, search.selectsPart,
 		func(ctx context.Context, manifest *catalog.Part) (listedParts []catalog.Part, err error) {
-			err = readUnlessDamaged(manifest, func() (err error) {
+			err = s.readIfReadable(ctx, search, manifest, func() (err error) {
 				listedParts, err = s.ListManifestParts(ctx, manifest)
 				return err
 			})
 			return listedParts, err
 		})
 	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
-		err = readUnlessDamaged(parts[index], func() error {
+		err = s.readIfReadable(ctx, search, parts[index], func() error {
 			reader, err := s.OpenPart(ctx, parts[index])
 			if err != nil {
 				return err
@@ -193,33 +183,7 @@ func (s *Store) searchParts(ctx context.Context, search *rowSearch) (absenceErro
 			return search.searchPart(ctx, reader)
 		})
 	}
-	return absenceError, err
-}
-
-// lookUpSearchedObject spares a batch the retries of a read. For a missing or truncated object, it returns the rest of
-// the retry timeout since this node first found it so, or an error if its location is not the cluster's.
-func (s *Store) lookUpSearchedObject(
-	ctx context.Context, entry *catalog.Part,
-) (exists bool, remainingTime time.Duration, err error) {
-	if s.Bucket.Client == nil || entry.GetTier() != model.Cold {
-		return true, 0, nil
-	}
-	id := entry.Locations[0].Copy
-	if exists, err = s.Bucket.Client.HasObject(ctx, bucket.GetObjectKey(id), entry.SizeBytes); err != nil {
-		return false, 0, err
-	}
-	if exists {
-		s.absentObjects.Delete(id)
-		return true, 0, nil
-	}
-	if isMarked, err := s.Bucket.Client.HasKeyPerURL(ctx, s.Bucket.ListMarkerKeys()); err != nil || !isMarked {
-		return false, 0, cmp.Or(err, model.Errorf(model.CodeUnavailable, "the object with key=%s is missing, and "+
-			"so is the cluster's marker; correct object_store.url, or accept the loss by creating key=%s",
-			bucket.GetObjectKey(id), s.Bucket.FormatClusterKey(bucket.AcceptLossKeyFormat)))
-	}
-	s.Bucket.QueueObjectVerification(entry)
-	firstTime, _ := s.absentObjects.LoadOrStore(id, time.Now())
-	return false, s.Bucket.Client.GetRetryTimeout() - time.Since(firstTime.(time.Time)), nil
+	return err
 }
 
 // rowGroup identifies the rows of a batch with one origin and shortest time window. Parts keep those together, so if only
@@ -233,19 +197,39 @@ type rowGroup struct {
 func (r *rowSearch) listStoredRows(ctx context.Context) (storedRows []uint32, _ error) {
 	groups, isPartial := make([]rowGroup, r.rows.RowCount), map[rowGroup]bool{}
 	hashes, unmaskableHashes := r.hashRows(r.rows), hashUnmaskableValues(r.rows)
+	hasEqualRow := map[rowGroup]bool{}
+	var unequalRows, unverifiedRows []uint32
 	for row, origin := range hashOrigins(r.rows) {
 		groups[row] = rowGroup{origin, model.FloorTime(r.rows.GetTimes()[row], int64(MinWindowDuration))}
 		if r.missingCount[hashes[row]] > 0 {
-			if r.missingCount[hashes[row]]--; !r.takeMaskedRow(row, unmaskableHashes[row]) {
-				isPartial[groups[row]] = true
-				if err := ctx.Err(); err != nil {
-					return nil, err
-				}
+			if r.missingCount[hashes[row]]--; !r.series.takePoint(row, unmaskableHashes[row]) {
+				unequalRows = append(unequalRows, uint32(row))
 				continue
 			}
 		}
-		storedRows = append(storedRows, uint32(row))
+		storedRows, hasEqualRow[groups[row]] = append(storedRows, uint32(row)), true
 	}
+	if r.series != nil {
+		r.series.moveRemainingPoints(r.unequalRows)
+	}
+	for _, row := range unequalRows {
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case !r.takeMaskedRow(row, unmaskableHashes[row]):
+			isPartial[groups[row]] = true
+		case r.series != nil && !hasEqualRow[groups[row]]:
+			unverifiedRows = append(unverifiedRows, row)
+		default:
+			storedRows = append(storedRows, row)
+		}
+	}
+	unverifiedRows = slices.DeleteFunc(unverifiedRows, func(row uint32) bool { return isPartial[groups[row]] })
+	if r.AddUnverifiedRows != nil {
+		r.AddUnverifiedRows(len(unverifiedRows))
+	}
+	storedRows = append(storedRows, unverifiedRows...)
+	slices.Sort(storedRows)
 	return slices.DeleteFunc(storedRows, func(row uint32) bool {
 		// Changed limits can have divided a group. A line whose time is finer than a millisecond is rarely repeated.
 		isUnique := !r.IsRestored && r.rows.GetTimes()[row]%int64(time.Millisecond) != 0
@@ -254,12 +238,17 @@ func (r *rowSearch) listStoredRows(ctx context.Context) (storedRows []uint32, _ 
 }
 
 // takeMaskedRow removes one of unequalRows that differs from row only by masks, and reports whether there was one.
-func (r *rowSearch) takeMaskedRow(row int, unmaskableHash xxh3.Uint128) bool {
+func (r *rowSearch) takeMaskedRow(row uint32, unmaskableHash xxh3.Uint128) bool {
 	candidates := r.unequalRows[unmaskableHash]
 	if len(candidates) == 0 {
 		return false
 	}
-	texts := listMaskableTexts(r.rows.Take([]uint32{uint32(row)}))[0]
+	var texts maskableTexts
+	if r.series != nil && !r.series.hasErasure {
+		texts = r.series.rowTexts[row]
+	} else {
+		texts = listMaskableTexts(r.rows.Take([]uint32{row}))[0]
+	}
 	rowHasMask := texts.hasMask()
 	index := slices.IndexFunc(candidates, func(candidate maskableTexts) bool {
 		return texts.canEqual(candidate) && (rowHasMask || candidate.hasMask())
@@ -387,7 +376,11 @@ func (r *rowSearch) addCandidates(rows *block.Block) {
 		_, exists := r.unequalRows[hashes[row]]
 		return !exists
 	})
-	for index, texts := range listMaskableTexts(rows.Take(unequalRows)) {
+	if rows = rows.Take(unequalRows); r.series != nil {
+		r.series.addPoints(rows)
+		return
+	}
+	for index, texts := range listMaskableTexts(rows) {
 		hash := hashes[unequalRows[index]]
 		r.unequalRows[hash] = append(r.unequalRows[hash], texts)
 	}

@@ -10,14 +10,15 @@ import (
 // maxBatchWait is how long the request for a batch, whose sender retries, waits for a missing object.
 const maxBatchWait = 5 * time.Second
 
-// listSurvivingParts returns the selected live parts, also those in manifest files, that are neither lost nor
-// abandoned. isSelected must select a manifest file if it selects one of its parts.
+// listSurvivingParts returns the selected live parts, also those in manifest files, whose loss the operator has not
+// accepted. That includes the parts of an abandoned node, which can return.
+// isSelected must select a manifest file if it selects one of its parts.
 func (s *Store) listSurvivingParts(
 	ctx context.Context, isSelected func(*catalog.Part) bool,
 	listManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error),
 ) ([]*catalog.Part, error) {
 	entries, err := s.Bucket.RemoveLostParts(ctx, s.Catalog.State().ListParts(func(entry *catalog.Part) bool {
-		return entry.IsLive() && len(entry.Locations) > 0 && isSelected(entry)
+		return entry.IsLive() && isSelected(entry)
 	}), maxBatchWait)
 	if err != nil {
 		return nil, err

@@ -138,6 +138,10 @@ func TestStoredRowsAreCountedInAllSurvivingParts(t *testing.T) {
 		if actual != expected {
 			t.Errorf("stored_count=%d, expected %d", actual, expected)
 		}
+		storedRows, err := store.FindStoredRows(t.Context(), block.Concatenate(blocks...), tier.RowQuery{})
+		if err != nil || len(storedRows) != expected {
+			t.Errorf("whole groups have stored_count=%d error=%v, expected %d", len(storedRows), err, expected)
+		}
 	}
 	expectCount(15)
 

@@ -51,7 +51,27 @@ func (c *testCluster) countRestoredRows(host string, pointTime time.Time) (int, 
 	return len(rows), err
 }
 
-func TestDamagedRestoredObjectStopsNoBatch(t *testing.T) {
+// requireRefusal expects that the search for the point of host names the step that accepts a loss.
+func (c *testCluster) requireRefusal(host string, pointTime time.Time) {
+	c.t.Helper()
+	count, err := c.countRestoredRows(host, pointTime)
+	if !model.HasCode(err, model.CodeUnavailable) || !strings.Contains(err.Error(), "accept-missing-objects") {
+		c.t.Errorf("host=%s has row_count=%d error=%v, expected code=%s", host, count, err, model.CodeUnavailable)
+	}
+}
+
+func (c *testCluster) requireAbsence(host string, pointTime time.Time) {
+	c.t.Helper()
+	waittest.WaitForSuccess(c.t, waitTimeout, func() error {
+		count, err := c.countRestoredRows(host, pointTime)
+		if count != 0 {
+			c.t.Errorf("host=%s has row_count=%d error=%v, expected 0", host, count, err)
+		}
+		return err
+	})
+}
+
+func TestDamagedObjectStopsOnlyItsBatchesUntilItsLossIsAccepted(t *testing.T) {
 	for name, damageObject := range map[string]func(path string, sizeBytes int64) error{
 		"corrupt":   func(path string, sizeBytes int64) error { return os.WriteFile(path, make([]byte, sizeBytes), 0o600) },
 		"truncated": func(path string, sizeBytes int64) error { return os.Truncate(path, sizeBytes-1) },
@@ -70,15 +90,14 @@ func TestDamagedRestoredObjectStopsNoBatch(t *testing.T) {
 					t.Errorf("the intact object has row_count=%d error=%v, expected 1", len(rows), err)
 				}
 			}
-			for _, host := range []string{"first", "new"} {
-				waittest.WaitForSuccess(t, waitTimeout, func() error {
-					count, err := c.countRestoredRows(host, pointTime)
-					if count != 0 || (err != nil && name == "corrupt") { // Only the other kinds of damage can be stale reads.
-						t.Errorf("host=%s has row_count=%d error=%v, expected 0", host, count, err)
-					}
-					return err
-				})
+			time.Sleep(c.objects.GetRetryTimeout()) // No timeout makes it lost.
+			c.requireRefusal("first", pointTime)
+			if count, err := c.countRestoredRows("new", pointTime.Add(time.Nanosecond)); err != nil || count != 0 {
+				t.Errorf("a point of another time has row_count=%d error=%v, expected 0", count, err)
 			}
+			c.acceptLoss(c.listLiveParts()[0])
+			c.requireAbsence("first", pointTime)
+			c.requireAbsence("new", pointTime)
 		})
 	}
 }
@@ -130,11 +149,10 @@ func TestDamagedManifestFileHidesNoOtherRestoredRows(t *testing.T) {
 		if count, err := c.countRestoredRows("second", pointTime); err != nil || count != 1 {
 			t.Errorf("is_missing=%t: row_count=%d error=%v, expected 1", isMissing, count, err)
 		}
-		waittest.WaitForSuccess(t, waitTimeout, func() error {
-			_, err := c.countRestoredRows("new", pointTime)
-			return err
-		})
+		c.requireRefusal("first", pointTime)
 	}
+	c.acceptLoss()
+	c.requireAbsence("first", pointTime)
 }
 
 func TestRowsThatRelease030HasRestoredAreFound(t *testing.T) {
@@ -204,11 +222,14 @@ func TestUnrecognizedRowIsMissingOnlyBesideDamage(t *testing.T) {
 				})
 			}
 			requireCount(1)
-			if store.ClearCaches(); removesObject {
-				c.acceptLoss(entry)
-			} else {
+			if store.ClearCaches(); !removesObject {
 				c.zeroObject(entry)
+				if _, err := store.FindStoredRows(t.Context(), decodePoints(t, "host", pointTime, 20),
+					tier.RowQuery{ChecksOnlyDamage: true}); !model.HasCode(err, model.CodeUnavailable) {
+					t.Errorf("error=%v, expected code=%s", err, model.CodeUnavailable)
+				}
 			}
+			c.acceptLoss(entry)
 			requireCount(0)
 		})
 	}
@@ -247,12 +268,24 @@ func TestArchivedRowsOfAnEarlierClusterPrecedeEveryEpoch(t *testing.T) {
 	for _, expectedCount := range []int{1, 0} {
 		for _, checksOnlyDamage := range []bool{false, true} {
 			query := tier.RowQuery{LastEpoch: c.state.GetNewestEpoch().Number, ChecksOnlyDamage: checksOnlyDamage}
-			if rows, err := store.FindStoredRows(t.Context(), decodePoints(t, "host", pointTime, 10), query); err != nil ||
-				len(rows) != expectedCount {
+			if rows, err := store.FindStoredRows(t.Context(), decodePoints(t, "host", pointTime, 10), query); len(rows) !=
+				expectedCount || model.HasCode(err, model.CodeUnavailable) != (expectedCount == 0) {
 				t.Errorf("%+v: stored_count=%d error=%v, expected %d", query, len(rows), err, expectedCount)
 			}
 		}
 		c.zeroObject(&archivedPart)
 		store.ClearCaches()
 	}
+}
+
+func TestRowsOfAnAcceptedLossDoNotReturn(t *testing.T) {
+	c, pointTime := restorePoints(t, "host")
+	entry := c.listLiveParts()[0]
+	c.acceptLoss(entry)
+	c.requireAbsence("host", pointTime) // A resend now stores the point again.
+	var violation error
+	if current := c.state.GetPart(entry.ID); current != nil && current.IsLive() {
+		violation = fmt.Errorf("part=%d is live, so its rows are read again if its object returns", entry.ID)
+	}
+	knownbugtest.ExpectFailure(t, "accepted_loss_returns_after_resend", violation)
 }

@@ -1,0 +1,13 @@
+# A resend in a new session doubled records without a time
+
+Status: fixed
+
+**Found by** an independent model tester.
+
+**Symptom.** After a restore, a batch of two lines with a time and two without became 6 rows.
+
+**Cause.** The lines without a time were searched for at the new receive time.
+
+**Fix.** Once the other rows identify the batch, those lines are not stored, and are reported as rejected if they can be missing.
+
+**Test.** `TestResendsStoreEachRecordOnce`.
