@@ -659,7 +659,7 @@ components:
         report: {type: string, maxLength: 200, description: "The ID of an investigation to add."}
         confirmed_cause: {type: string, maxLength: 10000}
         status: {type: string, enum: [open, closed]}
-        hold: {type: string, maxLength: 200, description: "How long to keep the snapshot of the findings, up to 30d. 0s ends the hold."}
+        hold: {type: string, maxLength: 200, description: "How long to keep the snapshot of the findings, up to 30d. 0s ends the hold. Only the scope admin ends or shortens one."}
         author: {type: string, maxLength: 200}
         request_id: {type: string, maxLength: 200, description: "A retry with the same value takes effect once."}
     IncidentSummary:

@@ -64,11 +64,19 @@ func (s *tenantStore) holdSnapshot(ctx context.Context, request *updateRequest) 
 	if request.holder = cmp.Or(current.Holder, fmt.Sprint("incident ", request.ID)); request.ID == 0 { // It has no ID yet.
 		request.holder = "request " + cmp.Or(request.RequestID, rand.Text())
 	}
+	active := s.listActiveHolds(current)
+	if request.KeepsHolds && request.HoldDuration == 0 && len(active) > 0 {
+		return model.Errorf(model.CodePermissionDenied, "hold=%s would end a hold, which needs scope=admin", request.Hold)
+	}
 	extendPin := func(snapshot string) error {
+		if request.KeepsHolds && slices.ContainsFunc(active, func(other hold) bool {
+			return other.Snapshot == snapshot && other.until.After(s.getTime().Add(request.HoldDuration))
+		}) {
+			return nil
+		}
 		return s.options.Control.ExtendPin(ctx, s.tenant, snapshot, request.holder, request.HoldDuration,
 			s.options.Config.GetTenant(s.tenant).MaxHeldSnapshots)
 	}
-	active := s.listActiveHolds(current)
 	if request.HoldDuration > 0 {
 		if request.heldSnapshot = current.Findings.Snapshot; request.heldSnapshot == "" {
 			return model.Errorf(model.CodeConflict, "the incident has no report whose snapshot it could hold")

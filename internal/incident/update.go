@@ -26,6 +26,7 @@ type updateRequest struct {
 	client.IncidentUpdate
 	ID           int // Zero creates an incident.
 	HoldDuration time.Duration
+	KeepsHolds   bool // It may end or shorten none.
 
 	report               *client.Investigation
 	findInput            func(query string) ruler.ConditionInput
@@ -34,16 +35,18 @@ type updateRequest struct {
 
 // Create opens an incident.
 func (s *Service) Create(ctx context.Context, tenant string, update client.IncidentUpdate) (client.Incident, error) {
-	return s.Update(ctx, tenant, 0, update)
+	return s.Update(ctx, tenant, 0, update, false)
 }
 
-// Update changes the incident with the positive id.
-func (s *Service) Update(ctx context.Context, tenant string, id int, update client.IncidentUpdate) (client.Incident, error) {
+// Update changes the incident with the positive id. It ends or shortens a hold only if isAdmin.
+func (s *Service) Update(
+	ctx context.Context, tenant string, id int, update client.IncidentUpdate, isAdmin bool,
+) (client.Incident, error) {
 	masker := s.options.Control.State().GetMasker(tenant)
 	for _, text := range []*string{&update.Title, &update.Note, &update.ConfirmedCause, &update.Author} {
 		*text = masker.MaskNote(*text)
 	}
-	request := updateRequest{IncidentUpdate: update, ID: id}
+	request := updateRequest{IncidentUpdate: update, ID: id, KeepsHolds: !isAdmin}
 	if err := request.normalize(); err != nil {
 		return client.Incident{}, err
 	}

@@ -74,7 +74,7 @@ func (s *layerScan) isInQuotation(quote byte, offset int) bool {
 // findKeyStart returns the start of the key of the value at start, in key=value text.
 func (s *layerScan) findKeyStart(start int) int {
 	keyStart := max(start-1, 0)
-	for keyStart > 0 && isKeyByte(s.text[keyStart-1]) {
+	for keyStart > max(start-maxContextBytes, 0) && isKeyByte(s.text[keyStart-1]) {
 		keyStart--
 	}
 	return keyStart

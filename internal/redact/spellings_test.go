@@ -156,7 +156,8 @@ func TestAnyTextIsMaskedIdempotently(t *testing.T) {
 		redact.Rule{Attribute: "c"}).WithQuotedValues([]string{"xyz"})
 	words := append(strings.Split(`"'\{}[]():=,%&. abc7~<`+"`\n", ""), `"c":`, "c=", "%22", "%3D", `\"`, " in ",
 		"filter=", "…", "xyz",
-		`"value":`, `"field":"c"`, card, "NDEx", "e+15", "[REDACTED]")
+		`"value":`, `"field":"c"`, card, "NDEx", "e+15", "[REDACTED]", "\x1b[0m", "\x1b", "=>", "?", "|", ";", "--",
+		"c='", `c="`, `\n`, `\u00`, "c[0]=")
 	rapid.Check(t, func(generator *rapid.T) {
 		text := strings.Join(rapid.SliceOf(rapid.SampledFrom(words)).Draw(generator, "words"), "")
 		for _, mask := range []func(string) string{masker.MaskString, masker.MaskIdentifier, masker.MaskProse} {

@@ -18,11 +18,14 @@ import (
 
 const defaultListLimit = 50
 
-type handlers struct{ service *incident.Service }
+type handlers struct {
+	service *incident.Service
+	router  *api.Router
+}
 
 // Register adds the routes to router.
 func Register(router *api.Router, service *incident.Service) {
-	h := handlers{service}
+	h := handlers{service, router}
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"GET /api/v1/incidents": h.listIncidents, "POST /api/v1/incidents": h.createIncident,
 		"GET /api/v1/incidents/{id}":   func(request *http.Request) (any, error) { return h.getIncident(request) },
@@ -92,7 +95,8 @@ func (h handlers) updateIncident(request *http.Request) (any, error) {
 	if err := cmp.Or(err, decodeUpdate(request, &update)); err != nil {
 		return nil, err
 	}
-	return h.service.Update(request.Context(), api.GetTenant(request), id, update)
+	_, adminErr := h.router.Authenticate(request.Context(), h.router.GetSecret(request), "", auth.ScopeAdmin)
+	return h.service.Update(request.Context(), api.GetTenant(request), id, update, adminErr == nil)
 }
 
 func (h handlers) exportMarkdown(writer http.ResponseWriter, request *http.Request) error {
