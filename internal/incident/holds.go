@@ -66,7 +66,8 @@ func (s *tenantStore) holdSnapshot(ctx context.Context, request *updateRequest) 
 	}
 	active := s.listActiveHolds(current)
 	if request.KeepsHolds && request.HoldDuration == 0 && len(active) > 0 {
-		return model.Errorf(model.CodePermissionDenied, "hold=%s would end a hold, which needs scope=admin", request.Hold)
+		return model.Errorf(model.CodePermissionDenied, "hold=%s would end a hold, which needs scope=admin",
+			request.Hold)
 	}
 	extendPin := func(snapshot string) error {
 		if request.KeepsHolds && slices.ContainsFunc(active, func(other hold) bool {
