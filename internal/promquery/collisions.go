@@ -88,7 +88,11 @@ func splitCollisions(members []*chunk, visit func(members []*chunk)) {
 // listDistinguishingLabels returns the sorted names of the labels in which concurrent streams differ.
 func listDistinguishingLabels(streams []stream) []string {
 	names := map[string]bool{}
-	for pair, isCertain := range findConcurrentPairs(listStreamSamples(streams), len(streams)) {
+	// In doubt, counters are separated, because a wrong merge makes their difference an increase. Gauges stay one series,
+	// because a wrong separation counts the value of a restarted process twice.
+	series := streams[0].chunks[0].output.family.series
+	isCumulative := series.Monotonic || series.Kind > block.Sum
+	for pair, isCertain := range findConcurrentPairs(listStreamSamples(streams), len(streams), isCumulative) {
 		for side, index := range pair {
 			streams[index].labels.Range(func(label labels.Label) {
 				// A new version suggests that one stream has replaced the other.
@@ -105,7 +109,8 @@ func listDistinguishingLabels(streams []stream) []string {
 // findConcurrentPairs returns the indexes of the streams that are concurrent, with true, or that can be, with false.
 // samples is in order of time. Streams are concurrent if they have samples in one export, if their samples alternate,
 // or if one keeps its interval around a sample of the other. They can be if the samples end before that can show.
-func findConcurrentPairs(samples []streamSample, streamCount int) map[[2]int]bool {
+// For the newest samples, that needs separatesNewStreams.
+func findConcurrentPairs(samples []streamSample, streamCount int, separatesNewStreams bool) map[[2]int]bool {
 	timesByStream, positions := make([][]int64, streamCount), make([]int, len(samples))
 	for index, current := range samples {
 		positions[index] = len(timesByStream[current.streamIndex])
@@ -141,7 +146,7 @@ func findConcurrentPairs(samples []streamSample, streamCount int) map[[2]int]boo
 		pair := [2]int{previous.streamIndex, current.streamIndex}
 		if current.timeMillis-previous.timeMillis < maxExportMillis || isAlternating || hasContinued || hadStarted {
 			pairs[pair] = true
-		} else if !pairs[pair] && (canContinue || canHaveStarted || len(samples) == 2) {
+		} else if !pairs[pair] && (canContinue && separatesNewStreams || canHaveStarted || len(samples) == 2) {
 			pairs[pair] = false
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/query"
 )
 
 // buildSeriesPair returns a reader of two series of the metric m that differ only in key.
@@ -60,4 +61,24 @@ func TestSuccessionHasOneValueInEveryRange(t *testing.T) {
 		violation = fmt.Errorf("count=%g in a range in which worker 1 is concurrent, expected 1", count)
 	}
 	knownbugtest.ExpectFailure(t, "promql_labels_depend_on_range", violation)
+}
+
+func TestRegularReplicasNeedNoMargins(t *testing.T) {
+	reader, scanCount := buildSeriesPair("attr.prometheus_replica", true), 0
+	defer reader.closeQueries()
+	scan := reader.newScanner(t.Context(), reduceToSamples)
+	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}
+	chunks, _, err := reader.scanWithMargins(matchers, 200_000, 400_000, reduceToSamples,
+		func(requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
+			scanCount++
+			return scan(requests)
+		})
+	if err != nil || len(chunks) == 0 {
+		t.Fatalf("chunk_count=%d error=%v", len(chunks), err)
+	}
+	var violation error
+	if scanCount > 1 {
+		violation = fmt.Errorf("scan_count=%d, although neither replica has a gap", scanCount)
+	}
+	knownbugtest.ExpectFailure(t, "replica_margins_exceed_query_memory", violation)
 }

@@ -124,9 +124,9 @@ func TestInstantQueryEqualsTheStepOfAnyRangeQuery(t *testing.T) {
 
 func TestNewStreamIsDistinctBeforeTheOtherIsDue(t *testing.T) {
 	for key, expected := range map[string]string{"resource.worker.id": "{} => 2", "scope_version": "{} => 1"} {
-		rows := slices.Concat(buildCounter(blocktest.Row{key: "1"}, 1, 0, 600),
-			buildCounter(blocktest.Row{key: "2"}, 1000, 592, 600))
-		checkResults(t, rows, 595_000, map[string]string{"count(m)": expected})
+		rows := slices.Concat(buildCounter(blocktest.Row{key: "1", "kind": block.Sum, "monotonic": true}, 1, 0, 600),
+			buildCounter(blocktest.Row{key: "2", "kind": block.Sum, "monotonic": true}, 1000, 592, 600))
+		checkResults(t, rows, 595_000, map[string]string{`count({__name__=~"m.*"})`: expected})
 	}
 }
 
@@ -160,4 +160,17 @@ func TestRateTakesClockSkewForNoResetWithoutMetadata(t *testing.T) {
 		row["kind"], row["monotonic"] = block.Gauge, false
 	}
 	checkResults(t, rows, 600_000, map[string]string{"resets(m[5m])": "{} => 0", "count_over_time(m[5m])": "{} => 20"})
+}
+
+// The newest sample is the first of another stream, and precedes the time at which the next one of the old stream is due.
+func TestUndecidedStreamIsSeparateOnlyForACounter(t *testing.T) {
+	for isMonotonic, expectedCount := range map[bool]float64{false: 1, true: 2} {
+		newTemplate := func(id string) blocktest.Row {
+			return blocktest.Row{"resource.process.start.id": id, "kind": block.Sum, "monotonic": isMonotonic}
+		}
+		engine := newRowEngine(slices.Concat(buildCounter(newTemplate("a"), 1, 0, 601), buildCounter(newTemplate("b"), 1, 604, 605)))
+		if count := evaluateTotals(t, engine, `count({__name__=~"m.*"})`, Steps{Start: 605_000, End: 605_000})[605_000]; count != expectedCount {
+			t.Errorf("is_monotonic=%t has count=%g, expected %g", isMonotonic, count, expectedCount)
+		}
+	}
 }
