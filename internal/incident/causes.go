@@ -3,9 +3,12 @@ package incident
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/ruler"
@@ -83,7 +86,7 @@ func canFollowFromHarm(input ruler.ConditionInput, explained []client.ExplainedS
 	if input.Metric == "" {
 		return true
 	}
-	switch classifyMetric(input.Metric) {
+	switch classifyInput(input) {
 	case semconv.ClassSuccess, semconv.ClassFailures, semconv.ClassLatency, semconv.ClassThroughput:
 		return true
 	case semconv.ClassTargets, semconv.ClassDesired, semconv.ClassRestarts, semconv.ClassLag:
@@ -91,6 +94,36 @@ func canFollowFromHarm(input ruler.ConditionInput, explained []client.ExplainedS
 	default:
 		return false
 	}
+}
+
+// outcomeNamePattern matches the names of proxies' responses, and of the indicators of service level objectives.
+var outcomeNamePattern = regexp.MustCompile(
+	`(?i)(^|[_:.])(responses?|[45]_?xx|burn_?rate\w*|error_budget|sl[io]|apdex)($|[_:.])`)
+
+// classifyInput adds what the condition states about a metric whose name alone has no class.
+func classifyInput(input ruler.ConditionInput) semconv.Class {
+	switch class := classifyMetric(input.Metric); {
+	case class != semconv.ClassUnknown:
+		return class
+	case slices.ContainsFunc(input.Matchers, selectsOutcome) || outcomeNamePattern.MatchString(input.Metric):
+		return semconv.ClassFailures
+	case input.HasRange:
+		return semconv.DescribeMetric(input.Metric, "", semconv.Counter).Class
+	default:
+		return class
+	}
+}
+
+// selectsOutcome reports whether matcher separates failed requests from successful ones.
+func selectsOutcome(matcher *labels.Matcher) bool {
+	var series semconv.Series
+	if !series.AddLabel(matcher.Name, matcher.Value) {
+		return false
+	}
+	isSeparated := func(values [2]string) bool { return matcher.Matches(values[0]) != matcher.Matches(values[1]) }
+	return series.Outcome != semconv.OutcomeOK || slices.ContainsFunc([][2]string{
+		{"200", "500"}, {"200", "503"}, {"2xx", "5xx"}, {"OK", "Unavailable"}, {"ok", "error"}, {"success", "failure"},
+	}, isSeparated)
 }
 
 // classifyMetric takes a PromQL name. That of a recorded series is "level:metric:operations", mostly of a counter.

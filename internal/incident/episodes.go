@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -25,7 +24,8 @@ const (
 type alertState struct {
 	client.IncidentAlert
 	// EndTimes has, by fingerprint, the end in Unix milliseconds, or zero while it fires. StartTimes has the start of
-	// those that fire, unless it is StartsAt. IsDisputed has those that were sent as firing once since their end.
+	// those that fire, unless release 0.5.0 has dropped it; then any resolution ends them. IsDisputed has those that
+	// were sent as firing once since their end.
 	EndTimes       map[uint32]int64
 	StartTimes     map[uint32]int64 `json:",omitempty"`
 	IsDisputed     map[uint32]bool  `json:",omitempty"`
@@ -72,7 +72,7 @@ const (
 func (a *alertState) findEffect(source *observation, now time.Time) effect {
 	endMillis, isTracked := a.EndTimes[source.Fingerprint]
 	wasFiring, isDisputed := isTracked && endMillis == 0, a.IsDisputed[source.Fingerprint]
-	knownStart := cmp.Or(a.StartTimes[source.Fingerprint], a.StartsAt.UnixMilli())
+	knownStart := a.StartTimes[source.Fingerprint]
 	switch start := source.StartsAt.UnixMilli(); {
 	case !source.EndsAt.IsZero():
 		// The resolution of an earlier firing can arrive after the next one.
@@ -102,9 +102,7 @@ func setEntry[Value any](values *map[uint32]Value, fingerprint uint32, value Val
 
 func (a *alertState) fireInstance(source *observation, now time.Time) {
 	setEntry(&a.EndTimes, source.Fingerprint, 0)
-	if start := source.StartsAt.UnixMilli(); start > cmp.Or(a.StartTimes[source.Fingerprint], a.StartsAt.UnixMilli()) {
-		setEntry(&a.StartTimes, source.Fingerprint, start)
-	}
+	setEntry(&a.StartTimes, source.Fingerprint, max(a.StartTimes[source.Fingerprint], source.StartsAt.UnixMilli()))
 	delete(a.IsDisputed, source.Fingerprint)
 	a.SeenAt, a.EndsAt, a.IsInvestigated = now, time.Time{}, a.IsInvestigated && a.isFiring()
 }

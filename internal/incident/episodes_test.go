@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/ruler"
+	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
 
 // findTestInput takes a query as "logs" or as a metric, with an optional service after a space.
@@ -68,6 +71,27 @@ func TestStatusFollowsTheLatestEpisode(t *testing.T) {
 		}
 		if fmt.Sprint(statuses) != testCase.expected {
 			t.Errorf("%s: statuses=%v, expected %s", name, statuses, testCase.expected)
+		}
+	}
+}
+
+func TestInstanceThatEndedBeforeItsEpisodeResolves(t *testing.T) {
+	for _, isRewritten := range []bool{false, true} {
+		changes := newTransaction()
+		late := changes.newAlert("Backlog", "shop", 1)
+		changes.advanceTime(time.Minute)
+		lateResolution := changes.resolveAlert(late)
+		changes.advanceTime(time.Minute)
+		timely := changes.newAlert("Backlog", "shop", 2)
+		changes.advanceTime(time.Minute)
+		for index, source := range []observation{timely, late, lateResolution, changes.resolveAlert(timely)} {
+			changes.advanceTime(time.Second)
+			if changes.recordAlerts([]observation{source}); isRewritten {
+				changes.active[1] = rewriteAs050(t, changes.active[1])
+			}
+			if isFiring := changes.active[1].isFiring(); isFiring != (index < 3) {
+				t.Errorf("is_rewritten=%v: is_firing=%v after notification %d", isRewritten, isFiring, index)
+			}
 		}
 	}
 }
@@ -213,5 +237,32 @@ func TestMergedIncidentHasAllImpactsAndTheTitleOfTheLargest(t *testing.T) {
 	if actual := changes.active[1].describe(nil); actual.Title != "Errors in web" || len(actual.OtherFindings) > 0 ||
 		!slices.Equal(actual.Findings.Impact, []string{"web", "batch", "admin"}) {
 		t.Errorf("title=%q and impact=%v, expected web first", actual.Title, actual.Findings.Impact)
+	}
+}
+
+func TestAlertOnTheRequestsOfAProxyGetsTheCauseThatHarmsItsService(t *testing.T) {
+	result := examination{report: &client.Investigation{Causes: []client.Cause{{Service: "payments"}}}}
+	result.findInput = func(query string) ruler.ConditionInput {
+		expression, err := rulefile.ParseExpression(query, parser.NewParser(parser.Options{}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return ruler.NewConditionInput(expression.Selectors[0])
+	}
+	for query, expected := range map[string]int{
+		`rate(nginx_ingress_controller_requests[5m])`:                           0,
+		`rate(envoy_cluster_upstream_rq_xx{envoy_response_code_class="5"}[5m])`: 0,
+		`rate(response_total{classification="failure"}[5m])`:                    0,
+		`aws_applicationelb_httpcode_target_5_xx_count_sum`:                     0,
+		`http_requests:burnrate5m`:                                              0, `slo:current_burn_rate:ratio`: 0,
+		`gateway_hits{status=~"5.."}`: 0, `gateway_hits{code!="200"}`: 0, `checkouts_total{result="timeout"}`: 0,
+		`licenses{status="active"}`: -1, `licenses{status!="active"}`: -1, `vlan_ports{id="500"}`: -1,
+		`http_certificate_days_left`: -1, `min_over_time(certificate_days_left[1h])`: -1, `free_slots`: -1,
+		`max_over_time(kube_pod_container_resource_requests[1h])`: -1,
+	} {
+		alert := alertState{IncidentAlert: client.IncidentAlert{Service: "payments", Query: query}}
+		if actual := result.findCause(&alert); actual != expected {
+			t.Errorf("query=%q has cause_index=%d, expected %d", query, actual, expected)
+		}
 	}
 }

@@ -63,7 +63,7 @@ func extractFindings(report *client.Investigation, causeIndex int) findings {
 			}
 		}
 	} else if len(report.Causes) > 0 {
-		result.Summary = "No cause of the alerts was found. The faults in the report do not explain them."
+		result.Summary = "No cause of the alerts was found. The faults in the report may be unrelated to them."
 	}
 	if len(impacts) == 0 {
 		for _, symptom := range report.Symptoms {

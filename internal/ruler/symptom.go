@@ -66,6 +66,16 @@ type ConditionInput struct {
 	Metric   string // Its PromQL name, if it has one.
 	IsLogs   bool
 	Services []string // Nil if it accepts any.
+	Matchers []*labels.Matcher
+	HasRange bool // It is read over a range of time, as a counter is.
+}
+
+// NewConditionInput takes a selector that no recording rule produces.
+func NewConditionInput(selector rulefile.Selector) ConditionInput {
+	return ConditionInput{
+		Metric: selector.GetRequiredValue(nameLabel), IsLogs: selector.Signal == model.Logs,
+		Services: listSelectedServices(selector), Matchers: selector.Matchers, HasRange: selector.Range > 0,
+	}
 }
 
 // FindConditionInput returns zero for a text that is invalid or selects nothing.
@@ -78,8 +88,7 @@ func (s *Service) FindConditionInput(tenant, text string) ConditionInput {
 	if len(inputs) == 0 {
 		return ConditionInput{}
 	}
-	first := inputs[0]
-	return ConditionInput{first.GetRequiredValue(nameLabel), first.Signal == model.Logs, listSelectedServices(first)}
+	return NewConditionInput(inputs[0])
 }
 
 // CanRead reports whether i.Metric is storedName, apart from its separators and suffixes.
