@@ -11,6 +11,7 @@ import (
 
 const (
 	maxRuleAlertCount = 10_000
+	minRuleAlertBytes = 2 << 10 // About one alert, which costs as much as the overflow alert that would replace it.
 	overflowLabel     = "epochstore_overflow"
 )
 
@@ -22,9 +23,16 @@ type alertQuota struct {
 	freeBytes int64
 }
 
-// newAlertQuota leaves an eighth of the group's free bytes to its later rules.
+// getAlertLimitBytes returns the size that the alerts of the current rule can reach. The later rules keep their previous
+// sizes. An eighth of the limit stays free for rules that grow, also in other groups; an alerting rule can take only a
+// sixteenth of what remains of that.
+func (e *evaluation) getAlertLimitBytes() int64 {
+	availableBytes, reservedBytes := e.freeBytes-e.laterBytes, min(maxGroupBytes, e.options.MemoryBytes)/8
+	return max(availableBytes-reservedBytes, availableBytes/16, minRuleAlertBytes)
+}
+
 func (e *evaluation) newAlertQuota(previous []alert) *alertQuota {
-	quota := &alertQuota{isKnown: indexUnresolvedAlerts(previous), freeBytes: e.freeBytes - e.freeBytes/8}
+	quota := &alertQuota{isKnown: indexUnresolvedAlerts(previous), freeBytes: e.getAlertLimitBytes()}
 	quota.freeCount = maxRuleAlertCount - len(quota.isKnown)
 	for index := range previous {
 		if e.isRequired(&previous[index]) {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,7 +13,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +20,7 @@ import (
 	commonconfig "github.com/prometheus/common/config"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/config"
 )
@@ -85,23 +84,15 @@ func (s *alertSender) getCounters(target *url.URL) (sentCount, errorCount promet
 	return s.sentCounts.WithLabelValues(address.String()), s.errorCounts.WithLabelValues(address.String())
 }
 
-// postAlerts tries every Alertmanager, and returns nil if one has received all of alerts, or none is configured.
-func (s *alertSender) postAlerts(ctx context.Context, alerts []postedAlert) error {
-	var posting sync.WaitGroup
-	problems := make([]error, len(s.targets))
-	for index, target := range s.targets {
-		posting.Go(func() {
-			for batch := range slices.Chunk(alerts, maxPostedAlertCount) {
-				if problems[index] = s.postBatch(ctx, target, batch); problems[index] != nil {
-					return
-				}
-			}
-		})
+// postBatches stops at the first batch of alerts that fails.
+func (s *alertSender) postBatches(ctx context.Context, target *url.URL, alerts []postedAlert) (err error) {
+	defer admission.RecoverPanic(&err)
+	for batch := range slices.Chunk(alerts, maxPostedAlertCount) {
+		if err := s.postBatch(ctx, target, batch); err != nil {
+			return err
+		}
 	}
-	if posting.Wait(); slices.Contains(problems, nil) {
-		return nil
-	}
-	return errors.Join(problems...)
+	return nil
 }
 
 // postBatch returns nil unless a retry can help.
@@ -162,8 +153,7 @@ func (s *Service) FormatLink(tenant, view string, parameters url.Values) string 
 	return strings.TrimSuffix(base+"/#/"+view+"?"+allParameters.Encode(), "?")
 }
 
-// postNotifications has the result of alertSender.postAlerts.
-func (s *Service) postNotifications(ctx context.Context, tenant string, notifications []Notification) error {
+func (s *Service) convertNotifications(tenant string, notifications []Notification) []postedAlert {
 	alerts, expiry := make([]postedAlert, len(notifications)), s.getTime().Add(4*ResendInterval)
 	for index, source := range notifications {
 		builder := labels.NewBuilder(labels.FromMap(s.options.Config.ExternalLabels))
@@ -179,5 +169,5 @@ func (s *Service) postNotifications(ctx context.Context, tenant string, notifica
 			alerts[index].GeneratorURL = s.FormatLink(tenant, "services", nil)
 		}
 	}
-	return s.sender.postAlerts(ctx, alerts)
+	return alerts
 }

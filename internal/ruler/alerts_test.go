@@ -1,7 +1,9 @@
 package ruler
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 	"github.com/epochstore/epochstore/internal/ruler/templates"
 )
@@ -54,7 +57,8 @@ func TestRuleAboveItsLimitKeepsKnownAlertsAndCountsTheRest(t *testing.T) {
 		}
 		known := alert{Labels: map[string]string{"alertname": "Down", "severity": "page", "instance": "1"}} // The last.
 		expander := alertExpander{rule: rule, compiled: map[string]templates.Template{}}
-		quota := (&evaluation{freeBytes: testCase.freeBytes}).newAlertQuota([]alert{known})
+		e := &evaluation{Service: &Service{options: Options{MemoryBytes: maxGroupBytes}}, freeBytes: testCase.freeBytes}
+		quota := e.newAlertQuota([]alert{known})
 		active, err := expander.expandSamples(t.Context(), samples, quota)
 		omittedCount := 0
 		if overflow := active[`{alertname="Down", epochstore_overflow="true", severity="page"}`]; overflow != nil {
@@ -63,6 +67,36 @@ func TestRuleAboveItsLimitKeepsKnownAlertsAndCountsTheRest(t *testing.T) {
 		if err != nil || active[formatAlertKey(&known)] == nil || omittedCount != len(samples)-testCase.expectedCount ||
 			len(active) != testCase.expectedCount+min(omittedCount, 1) {
 			t.Errorf("case=%+v: alert_count=%d, omitted_count=%d and error=%v", testCase, len(active), omittedCount, err)
+		}
+	}
+}
+
+func TestLargeAlertingRulesLeaveMemoryToLaterRules(t *testing.T) {
+	const memoryBytes = 16 << 20
+	newSamples := func(count int) (samples promql.Vector) {
+		for index := range count {
+			samples = append(samples, promql.Sample{Metric: labels.FromStrings("instance", fmt.Sprint(index))})
+		}
+		return samples
+	}
+	for _, laterBytes := range []int64{0, memoryBytes / 2} {
+		e := &evaluation{
+			Service: &Service{options: Options{MemoryBytes: memoryBytes}}, group: &group{}, series: seriesSet{},
+			overlay: promquery.Overlay{}, freeBytes: memoryBytes, laterBytes: laterBytes,
+		}
+		for index, sampleCount := range append(slices.Repeat([]int{12_000}, 6), 20) {
+			rule := &rulefile.Rule{Rule: rulefmt.Rule{Alert: fmt.Sprint("Down", index)}}
+			expander := alertExpander{rule: rule, compiled: map[string]templates.Template{}}
+			active, err := expander.expandSamples(t.Context(), newSamples(sampleCount), e.newAlertQuota(nil))
+			hasOverflow := active[formatAlertKey(newOverflowAlert(rule, 0))] != nil
+			result := ruleState{Alerts: advanceAlerts(rule, nil, active, 1, func([]*alert) {})}
+			err = cmp.Or(err, e.addSamples(&result, buildAlertSamples(result.Alerts, 1), ruleState{}))
+			if err != nil || hasOverflow != (index < 6) {
+				t.Errorf("later_bytes=%d: rule %d has overflow=%v and error=%v", laterBytes, index, hasOverflow, err)
+			}
+		}
+		if err := e.addSamples(&ruleState{}, newSamples(20_000), ruleState{}); err != nil || e.freeBytes < laterBytes {
+			t.Errorf("later_bytes=%d: the recording rule leaves free_bytes=%d, with error=%v", laterBytes, e.freeBytes, err)
 		}
 	}
 }

@@ -47,7 +47,11 @@ type Delivery struct {
 
 // NewDelivery returns a Delivery to the Alertmanagers.
 func (s *Service) NewDelivery(tenant string, annotate Annotator) *Delivery {
-	return &Delivery{tenant: tenant, annotate: annotate, post: s.postNotifications}
+	queues := s.sender.newQueues()
+	post := func(ctx context.Context, tenant string, alerts []Notification) error {
+		return queues.postAlerts(ctx, s.convertNotifications(tenant, alerts))
+	}
+	return &Delivery{tenant: tenant, annotate: annotate, post: post}
 }
 
 // advanceDelivered raises the delivered times to those of minimum, and returns them.

@@ -34,7 +34,9 @@ type evaluation struct {
 	// canRetry makes a transient failure of a rule that was healthy an error of the whole evaluation.
 	canRetry  bool
 	freeBytes int64
-	delivered deliveryTimes
+	// laterBytes is the part of freeBytes that the previous results of the rules after the current one have taken.
+	laterBytes int64
+	delivered  deliveryTimes
 
 	editedAlerts map[string]alert // The result of listEditedAlerts.
 
@@ -64,9 +66,14 @@ func (e *evaluation) computeState(ctx context.Context, previous *groupState) (_ 
 	e.overlay, e.series, e.editedAlerts = promquery.Overlay{}, seriesSet{}, e.group.listEditedAlerts(previous)
 	state := &groupState{Time: e.time.UnixMilli(), IsDeleted: e.group.isDeleted}
 	state.IsIncomplete = !e.isCovered || e.group.hasExpiredInputs(e.snapshot, e.getQueryTime())
-	previousByKey := previous.indexRules()
-	for index, key := range e.group.listRuleKeys() {
+	previousByKey, keys := previous.indexRules(), e.group.listRuleKeys()
+	for _, key := range keys {
+		earlier := previousByKey[key]
+		e.laterBytes += earlier.getSizeBytes()
+	}
+	for index, key := range keys {
 		startTime, earlier := time.Now(), previousByKey[key]
+		e.laterBytes -= earlier.getSizeBytes()
 		delete(previousByKey, key)
 		result, err := e.evaluateRule(ctx, e.group.Rules[index], earlier)
 		if coded, isCoded := errors.AsType[*model.Error](err); ctx.Err() != nil ||
@@ -137,7 +144,7 @@ func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, pre
 		err = finder.holdAlerts(ctx, unresolved)
 	})
 	next := ruleState{Alerts: e.pruneAlerts(alerts, true)}
-	if next.getSizeBytes() > e.freeBytes/2 { // The repetition of a resolution is optional.
+	if next.getSizeBytes() > e.getAlertLimitBytes()/2 { // The repetition of a resolution is optional.
 		next.Alerts = e.pruneAlerts(alerts, false)
 	}
 	return next.Alerts, err
