@@ -181,16 +181,20 @@ type Receipt struct {
 	Investigations []json.RawMessage `json:"investigations"`
 }
 
+// filterWebhookAlerts keeps each resolution of tenant, because release 0.5.0 has opened incidents for every severity.
+func filterWebhookAlerts(alerts []ruler.Notification, tenant string) []ruler.Notification {
+	return slices.DeleteFunc(alerts, func(alert ruler.Notification) bool {
+		return alert.EndsAt.IsZero() && !needsIncident(alert) || cmp.Or(alert.Labels[ruler.TenantLabel], tenant) != tenant
+	})
+}
+
 // ReceiveWebhook returns once the reports are stored, so that Alertmanager repeats a notification that failed.
 func (s *Service) ReceiveWebhook(ctx context.Context, tenant string, webhook Webhook) (Receipt, error) {
 	names, receipt := ruler.ServiceLabels, Receipt{[]int{}, []json.RawMessage{}}
 	if webhook.ServiceLabel != "" {
 		names = []string{webhook.ServiceLabel}
 	}
-	alerts := slices.DeleteFunc(webhook.Alerts, func(alert ruler.Notification) bool {
-		return !needsIncident(alert) || cmp.Or(alert.Labels[ruler.TenantLabel], tenant) != tenant
-	})
-	observations, err := s.convertAlerts(ctx, tenant, alerts, names)
+	observations, err := s.convertAlerts(ctx, tenant, filterWebhookAlerts(webhook.Alerts, tenant), names)
 	if err != nil {
 		return receipt, err
 	}

@@ -101,6 +101,21 @@ func TestLargeAlertingRulesLeaveMemoryToLaterRules(t *testing.T) {
 	}
 }
 
+func TestMovedAlertKeepsFiringForTheDurationOfItsNewRule(t *testing.T) {
+	rule := &rulefile.Rule{Rule: rulefmt.Rule{Alert: "High", KeepFiringFor: commonmodel.Duration(time.Minute)}}
+	target := &group{Group: rulefile.Group{Rules: []*rulefile.Rule{rule}}}
+	for _, testCase := range []struct {
+		name                   string
+		sinceMillis, nowMillis int64
+		expected               bool
+	}{{"High", 1, 60_000, true}, {"High", 1, 60_001, false}, {"High", 0, 2, false}, {"Other", 1, 2, false}} {
+		moved := alert{Labels: map[string]string{"alertname": testCase.name}, KeepFiringSince: testCase.sinceMillis}
+		if actual := target.keepsFiring(moved, time.UnixMilli(testCase.nowMillis)); actual != testCase.expected {
+			t.Errorf("case=%+v has keeps_firing=%v", testCase, actual)
+		}
+	}
+}
+
 func TestGroupOfAnInvalidFileIsNotEnded(t *testing.T) {
 	invalid := (&Service{}).parseFile(catalog.RuleFile{Name: "invalid.yaml", Content: []byte("not zstd")})
 	set := newRuleSet([]*parsedFile{invalid}, time.Minute)

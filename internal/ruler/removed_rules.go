@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -74,7 +75,8 @@ func endAlerts(alerts []alert, moved map[string]rules.AlertState, timeMillis int
 }
 
 // findMovedAlerts returns, by formatAlertKey, the state that other groups have for the firing ones of alerts. It is
-// pending for a group that can have the alert, and that has not answered, or not yet evaluated its last edit.
+// pending for a group that can have the alert, and that has not answered, or not yet evaluated its last edit, or
+// whose keep_firing_for still applies.
 func (e *evaluation) findMovedAlerts(ctx context.Context, alerts []alert) (map[string]rules.AlertState, error) {
 	alerts = slices.DeleteFunc(slices.Clone(alerts), func(other alert) bool {
 		return other.getState() != rules.StateFiring
@@ -100,7 +102,7 @@ func (e *evaluation) findMovedAlerts(ctx context.Context, alerts []alert) (map[s
 				e.getTime().Before(other.updatedAt.Add(other.Interval+e.options.Config.MaxWait+upstreamTimeout))
 		}
 		for _, current := range alerts {
-			if isAwaited && other.canHaveAlert(current) {
+			if isAwaited && other.canHaveAlert(current) || other.keepsFiring(current, e.time) {
 				key := formatAlertKey(&current)
 				moved[key] = max(moved[key], rules.StatePending)
 			}
@@ -123,19 +125,31 @@ func (g *group) hasEvaluatedEdit(state *groupState) bool {
 		!slices.ContainsFunc(g.listRuleKeys(), func(key string) bool { return byKey[key].Key == "" })
 }
 
-// canHaveAlert reports whether a rule of g has the name of current, and no constant label that differs.
+// canHaveAlert reports whether a rule of g can produce current.
 func (g *group) canHaveAlert(current alert) bool {
-	return slices.ContainsFunc(g.Rules, func(rule *rulefile.Rule) bool {
-		if rule.Alert != current.Labels[labels.AlertName] {
+	return slices.ContainsFunc(g.Rules, current.matchesRule)
+}
+
+// keepsFiring reports whether the condition of current has ended within the keep_firing_for of its rule in g. That
+// group cannot learn of the alert from its own evaluations.
+func (g *group) keepsFiring(current alert, now time.Time) bool {
+	return current.KeepFiringSince != 0 && slices.ContainsFunc(g.Rules, func(rule *rulefile.Rule) bool {
+		return current.matchesRule(rule) &&
+			now.Sub(time.UnixMilli(current.KeepFiringSince)) < time.Duration(rule.KeepFiringFor)
+	})
+}
+
+// matchesRule reports whether rule has the name of a, and no constant label that differs.
+func (a *alert) matchesRule(rule *rulefile.Rule) bool {
+	if rule.Alert != a.Labels[labels.AlertName] {
+		return false
+	}
+	for name, text := range rule.Labels {
+		if !isTemplate(text) && text != a.Labels[name] {
 			return false
 		}
-		for name, text := range rule.Labels {
-			if !isTemplate(text) && text != current.Labels[name] {
-				return false
-			}
-		}
-		return true
-	})
+	}
+	return true
 }
 
 // listMovedSeries returns the series that the rules of other groups now record, for those that can have one of markers.
