@@ -105,6 +105,9 @@ func listValueCandidates(field string, countsByValue map[any]counts, total count
 		if best.score <= 0 {
 			break
 		}
+		if text, isText := best.filters[0].Value.(string); isText {
+			best.filters[0] = buildTextFilter(field, text, countsByValue)
+		}
 		chosen, total = append(chosen, best), total.add(best.counts, -1)
 		remaining = slices.DeleteFunc(remaining, func(c *candidate) bool { return c == best })
 	}
@@ -113,8 +116,8 @@ func listValueCandidates(field string, countsByValue map[any]counts, total count
 
 // listFieldCandidates is listValueCandidates among the records that have field, and the presence of field if that
 // differs by more than any value.
-func listFieldCandidates(field string, countsByValue map[any]counts, total counts) []*candidate {
-	present := sumCounts(countsByValue)
+func listFieldCandidates(field string, entry fieldCounts, total counts) []*candidate {
+	present, countsByValue := entry.present, entry.byValue
 	present = counts{min(present.selection, total.selection), min(present.baseline, total.baseline)}
 	if present.baseline < 0 { // The baseline has too many values for a wildcard, and none repeats in the sample.
 		return nil
@@ -137,7 +140,7 @@ func findThreshold(field string, selection, baseline []gjson.Result) (best *cand
 	var values []float64
 	for weight, results := range map[counts][]gjson.Result{{selection: 1}: selection, {baseline: 1}: baseline} {
 		for _, result := range results {
-			if result.Type == gjson.Number && listLiterals(result.Num) != nil {
+			if result.Type == gjson.Number {
 				countsByValue[result.Num], values = countsByValue[result.Num].add(weight, 1), append(values, result.Num+0)
 			}
 		}

@@ -90,9 +90,9 @@ func (r *reader) proposeCandidates(
 	}
 	table, err := r.countFields(ctx, listSampledFields(samples[0], samples[1]))
 	var candidates, thresholds []*candidate
-	for field, countsByValue := range table {
+	for field, entry := range table {
 		if !isExcluded(field) {
-			candidates = append(candidates, listFieldCandidates(field, countsByValue, total)...)
+			candidates = append(candidates, listFieldCandidates(field, entry, total)...)
 		}
 	}
 	for field := range samples[0] {

@@ -113,10 +113,10 @@ func listSampledFields(selection, baseline sample) []string {
 }
 
 // countFields returns the counts by field and value of the standard fields, and of the first of sampledFields.
-func (r *reader) countFields(ctx context.Context, sampledFields []string) (map[string]map[any]counts, error) {
-	table := map[string]map[any]counts{}
+func (r *reader) countFields(ctx context.Context, sampledFields []string) (map[string]fieldCounts, error) {
+	table := map[string]fieldCounts{}
 	addFields := func(fields []string) error {
-		tables := make([]map[string]map[any]counts, len(fields))
+		tables := make([]map[string]fieldCounts, len(fields))
 		err := admission.ForEach(ctx, len(fields), readConcurrency, func(ctx context.Context, index int) (err error) {
 			tables[index], err = r.countValues(ctx, fields[index])
 			return err
@@ -131,7 +131,7 @@ func (r *reader) countFields(ctx context.Context, sampledFields []string) (map[s
 	}
 	// A wildcard omits a field from a side in which it has too many values.
 	sampledFields = slices.DeleteFunc(sampledFields, func(field string) bool {
-		total := sumCounts(table[field])
+		total := table[field].present
 		return total.selection > 0 && total.baseline > 0
 	})
 	return table, addFields(sampledFields[:min(len(sampledFields), maxSampledFields)])

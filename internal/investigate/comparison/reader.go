@@ -2,13 +2,8 @@ package comparison
 
 import (
 	"context"
-	"encoding/json"
-	"math"
 	"reflect"
 	"slices"
-	"unicode/utf8"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -21,7 +16,6 @@ import (
 const (
 	// maxFieldValues is the number of a field's most frequent values that are read from each side.
 	maxFieldValues  = 1000
-	maxValueBytes   = 1024
 	readConcurrency = 4
 )
 
@@ -35,6 +29,12 @@ func (c counts) add(other counts, factor float64) counts {
 // toSample describes the records of the selection as the bad ones among all.
 func (c counts) toSample() changepoint.Sample {
 	return changepoint.Sample{Sum: c.selection, Weight: c.selection + c.baseline}
+}
+
+// fieldCounts is the numbers of the records that have a field, and of those that match each of its literals.
+type fieldCounts struct {
+	present counts
+	byValue map[any]counts
 }
 
 // term is a set of records, and what each of them adds to the counts.
@@ -127,7 +127,7 @@ func (r *reader) countCandidates(ctx context.Context, candidates ...*candidate) 
 }
 
 // countValues returns the counts by field and value. They omit a side in which the value is rare.
-func (r *reader) countValues(ctx context.Context, field string) (map[string]map[any]counts, error) {
+func (r *reader) countValues(ctx context.Context, field string) (map[string]fieldCounts, error) {
 	shape := query.Request{
 		GroupBy: []string{field}, Aggregates: []query.Aggregate{{Op: query.OpCount}}, OrderBy: new(0), Limit: maxFieldValues,
 	}
@@ -135,40 +135,21 @@ func (r *reader) countValues(ctx context.Context, field string) (map[string]map[
 	if isWildcard {
 		shape.Limit = query.MaxLimit
 	}
-	table := map[string]map[any]counts{}
+	table := map[string]fieldCounts{}
 	return table, r.visitGroups(ctx, shape, func(row query.Row, weight counts) {
 		if isWildcard {
 			field, _ = row.Group[0].(string)
 		}
-		if table[field] == nil {
-			table[field] = map[any]counts{}
+		entry, groupValue := table[field], row.Group[len(row.Group)-1]
+		if entry.byValue == nil {
+			entry.byValue = map[any]counts{}
 		}
-		for _, value := range listLiterals(row.Group[len(row.Group)-1]) {
-			table[field][value] = table[field][value].add(weight, row.Values[0])
+		if groupValue != nil {
+			entry.present = entry.present.add(weight, row.Values[0])
 		}
+		for value := range collectLiterals(groupValue) {
+			entry.byValue[value] = entry.byValue[value].add(weight, row.Values[0])
+		}
+		table[field] = entry
 	})
-}
-
-// listLiterals returns the values of the filters that match a group's value, as far as JSON can express them.
-func listLiterals(value any) (literals []any) {
-	switch typed := value.(type) {
-	case nil:
-		return nil
-	case json.RawMessage:
-		for _, element := range gjson.ParseBytes(typed).Array() {
-			if element.Type == gjson.String {
-				literals = append(literals, listLiterals(element.Str)...)
-			}
-		}
-		return literals
-	case string:
-		if len(typed) > maxValueBytes || !utf8.ValidString(typed) {
-			return nil
-		}
-	case float64:
-		if math.IsNaN(typed) || math.IsInf(typed, 0) {
-			return nil
-		}
-	}
-	return []any{value}
 }
