@@ -201,7 +201,7 @@ func (l ChainLink) FormatEvidenceNumbers() string {
 const (
 	BasisCounter       = "counter"        // A metric, which sampling does not affect.
 	BasisLogs          = "logs"           // Log records with the outcome of each request.
-	BasisWeightedSpans = "weighted_spans" // Spans, divided by the sampling probability that a bad one states.
+	BasisWeightedSpans = "weighted_spans" // Spans, each divided by the sampling probability that it states.
 	BasisSpans         = "spans"          // Spans that state no probability. If they are sampled, the counts are too low.
 )
 

@@ -32,7 +32,7 @@ type Filter struct {
 	Value any    `json:"value,omitempty"`
 }
 
-// Aggregate is one number per group. Op is count, count_distinct, sum, min, max, avg or quantile.
+// Aggregate is one number per group. Op is count, count_distinct, sum, min, max, avg, quantile or increase.
 type Aggregate struct {
 	Op     string   `json:"op"`
 	Field  string   `json:"field,omitempty"`

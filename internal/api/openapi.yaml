@@ -900,7 +900,7 @@ components:
       additionalProperties: false
       required: [op]
       properties:
-        op: {type: string, enum: [count, count_distinct, sum, min, max, avg, quantile]}
+        op: {type: string, enum: [count, count_distinct, sum, min, max, avg, quantile, increase]}
         field: {type: string}
         q: {type: number, minimum: 0, maximum: 1}
         filter: {type: array, items: {$ref: '#/components/schemas/Filter'}, description: "Restricts this aggregate alone."}

@@ -63,7 +63,9 @@ func TestChainCountsFailedRequestsUnderHeadSampling(t *testing.T) {
 			if !testCase.hasMetrics {
 				fleet.rows[model.Metrics] = nil
 			}
-			result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("storefront"))
+			snapshot := fleet.getSnapshot()
+			snapshot.Epoch.ClusterVersion = model.Version060
+			result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), snapshot, fleet.newRequest("storefront"))
 			if err != nil || len(result.Causes) != 1 {
 				t.Fatalf("Analyze() = %+v, %v, expected one cause", result, err)
 			}

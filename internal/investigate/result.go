@@ -41,6 +41,7 @@ func (a *reportStage) collectEvidence(
 ) ([]*report.CausePlan, error) {
 	isUpgraded := a.snapshot.Epoch.ClusterVersion >= model.Version050
 	options := report.PlanOptions{Windows: windows, CanQueryEvents: isUpgraded, CanQueryOutcomes: isUpgraded}
+	options.CanQueryExactCounts = a.snapshot.Epoch.ClusterVersion >= model.Version060
 	options.ListsExplained = len(a.request.Alerts) > 0
 	plans := make([]*report.CausePlan, len(diagnoses))
 	for index, diagnosis := range diagnoses {

@@ -103,7 +103,8 @@ func findUngroupedStreamField(request *Request) string {
 // checkClusterVersion refuses an aggregate that some nodes of epoch cannot compute.
 func checkClusterVersion(request *Request, epoch *catalog.Epoch) error {
 	for _, aggregate := range request.Aggregates {
-		if aggregate.Op == OpCountDistinct && epoch.ClusterVersion < model.Version050 {
+		if aggregate.Op == OpCountDistinct && epoch.ClusterVersion < model.Version050 ||
+			aggregate.Op == OpIncrease && epoch.ClusterVersion < model.Version060 {
 			return model.Errorf(model.CodeInvalidArgument,
 				"aggregate op=%q needs a snapshot from after admin finalize-upgrade", aggregate.Op)
 		}

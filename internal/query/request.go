@@ -45,6 +45,7 @@ const (
 	OpQuantile = kernel.OpQuantile
 
 	OpCountDistinct = kernel.OpCountDistinct
+	OpIncrease      = kernel.OpIncrease
 )
 
 // The values of Request.Order.

@@ -40,7 +40,9 @@ type PlanOptions struct {
 	Windows callgraph.Windows // Those of the result.
 	// CanQueryEvents and CanQueryOutcomes are false while nodes of 0.4.0 can run.
 	CanQueryEvents, CanQueryOutcomes bool
-	ListsExplained                   bool // See client.Cause.Explains.
+	// CanQueryExactCounts states that all nodes have query.OpIncrease and kernel.FieldSamplingWeight.
+	CanQueryExactCounts bool
+	ListsExplained      bool // See client.Cause.Explains.
 }
 
 // PlanCause returns the queries for diagnosis. Unless isDetailed, they show only the fault itself.
@@ -67,7 +69,7 @@ func PlanCause(scope *localize.Scope, diagnosis *attribution.Diagnosis, options 
 		return p
 	}
 	p.impactSymptom = p.rankImpacts()[0].Symptom
-	p.impact = planOnce(p.impactSymptom)
+	p.impact = p.addLatestLevel(p.impactSymptom, planOnce(p.impactSymptom))
 	if mechanism := diagnosis.Mechanism; mechanism != nil && mechanism.Name+string(mechanism.Kind) !=
 		diagnosis.GetSymptom().Name+string(diagnosis.GetSymptom().Kind) {
 		p.support = append(p.support, planOnce(mechanism))

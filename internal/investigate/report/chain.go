@@ -48,7 +48,7 @@ func (p *CausePlan) addLink(link linkPlan) { p.links = append(p.links, link) }
 
 func listQueries(measurements ...measurement) (queries []*Query) {
 	for _, m := range measurements {
-		queries = append(queries, m.current, m.baseline)
+		queries = append(queries, m.current, m.baseline, m.latest)
 	}
 	return queries
 }

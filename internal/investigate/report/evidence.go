@@ -44,6 +44,7 @@ func formatTimes(times model.TimeRange) string {
 type measurement struct {
 	figure            Figure
 	baseline, current *Query // baseline is nil if the symptom has none.
+	latest            *Query // See addLatestLevel. It can be nil.
 	// computeLevel returns NaN if the rows do not determine the level.
 	computeLevel func(*Query) float64
 }
@@ -59,7 +60,21 @@ func (m *measurement) evaluate() (figure Figure, clause string) {
 	if math.IsNaN(current) {
 		return figure, ""
 	}
-	return figure, formatChange(figure)
+	const minDifferenceShare = 0.2 // Of the change.
+	if m.latest == nil {
+		return figure, formatChange(figure)
+	}
+	latest := m.computeLevel(m.latest)
+	if !(math.Abs(latest-current) > minDifferenceShare*math.Abs(current-baseline)) {
+		return figure, formatChange(figure)
+	}
+	// The figure has the level that is further from the baseline.
+	stated, other, otherLevel := m.current, m.latest, latest
+	if math.Abs(latest-baseline) > math.Abs(current-baseline) {
+		figure.Current, stated, other, otherLevel = RoundFigure(latest), m.latest, m.current, current
+	}
+	return figure, fmt.Sprintf("%s, measured %s, and was %s %s", formatChange(figure), stated.formatTimes(),
+		formatQuantity(RoundFigure(otherLevel), figure.Unit), other.formatTimes())
 }
 
 // FilterEqual returns the filter field = value.

@@ -61,15 +61,33 @@ func (p *CausePlan) planImpactLinks() {
 		}
 		impact := p.impact
 		if services = append(services, link.Service); index > 0 {
-			impact = p.planSymptom(link.Symptom)
+			impact = p.addLatestLevel(link.Symptom, p.planSymptom(link.Symptom))
 		}
 		requests := p.planRequestCount(link.Symptom)
 		p.addLink(linkPlan{
 			role: roleImpact, service: link.Service, timeNanos: p.findOnsetTime(link.Symptom), requests: requests,
-			queries:  append(listQueries(impact), requests.counter, requests.records, requests.weightedSpan),
+			queries:  append(listQueries(impact), requests.counter, requests.records),
 			describe: func() string { return describeImpact(link, impact) },
 		})
 	}
+}
+
+// addLatestLevel returns impact with a query of the last minutes of symptom, if that is ongoing and impact measures
+// only the first half of its spans. A fault can have grown or receded since.
+func (p *CausePlan) addLatestLevel(symptom *detect.Symptom, impact measurement) measurement {
+	if !symptom.IsOngoing || symptom.Signal != model.Traces || impact.current == nil || impact.baseline == nil ||
+		len(impact.current.Request.Aggregates) == 0 {
+		return impact
+	}
+	request := impact.current.Request
+	length := int64(request.End - request.Start)
+	// The rows of the last minute are the most costly to read, and requests share a query with round times.
+	end := model.FloorTime(min(p.scope.Timeline.GetTimes(symptom.Cells).End, p.Windows.Current.End), minuteNanos) - minuteNanos
+	if end-int64(request.End) >= length {
+		times := model.TimeRange{Start: end - max(model.FloorTime(length/2, minuteNanos), min(length, minuteNanos)), End: end}
+		impact.latest = p.addQuery("The records for the "+impact.figure.Name+", in the last minutes.", times, request)
+	}
+	return impact
 }
 
 func describeImpact(link localize.Link, impact measurement) string {

@@ -36,6 +36,8 @@ func formatMetric(symptom *detect.Symptom) string {
 type MetricQuery struct {
 	Symptom *detect.Symptom
 	Times   model.TimeRange
+	// hasIncreases adds a query.OpIncrease of each field, which is exact across resets.
+	hasIncreases bool
 }
 
 // PlanMetricQueries returns the queries of symptom for the baseline and then for the anomaly.
@@ -46,7 +48,7 @@ func PlanMetricQueries(scope *localize.Scope, symptom *detect.Symptom) [2]Metric
 		rate = hostPointRate
 	}
 	windows := scope.SelectWindows(symptom, rate, metricPointCount)
-	return [2]MetricQuery{{symptom, windows.Baseline}, {symptom, windows.Current}}
+	return [2]MetricQuery{{Symptom: symptom, Times: windows.Baseline}, {Symptom: symptom, Times: windows.Current}}
 }
 
 // fitWholeIntervals moves the start of the window of a total rate, so that the increases of each stream cover its length.
@@ -83,6 +85,8 @@ const (
 	offsetLateMax
 	aggregatesPerField
 )
+
+var streamFields = [...]string{"value", "count", "sum"}
 
 // BuildRequest returns the query. Its rows are also grouped by extraFields, which come last.
 func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
@@ -124,7 +128,7 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 		return []query.Filter{{Field: "time", Op: operator, Value: model.Time(timeNanos)}}
 	}
 	middle := m.Times.Start + (m.Times.End-m.Times.Start)/2
-	for _, field := range [...]string{"value", "count", "sum"} {
+	for _, field := range streamFields {
 		request.Aggregates = append(request.Aggregates, []query.Aggregate{
 			offsetSum: {
 				Op: query.OpSum, Field: field,
@@ -136,6 +140,9 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 			offsetLateMax:  {Op: query.OpMax, Field: field, Filter: filterTime(query.OpGreaterOrEqual, middle)},
 		}...)
 	}
+	for index := 0; index < len(streamFields) && m.hasIncreases; index++ {
+		request.Aggregates = append(request.Aggregates, query.Aggregate{Op: query.OpIncrease, Field: streamFields[index]})
+	}
 	return request
 }
 
@@ -146,12 +153,14 @@ func getGaugeGroup(symptom *detect.Symptom) string {
 	return "host"
 }
 
-// getIncrease returns the increase of one field of a stream. If the stream was reset without a new start time, it
-// returns the increase on the longer side of the reset.
-func getIncrease(row *query.Row, fieldIndex int) float64 {
+// getIncrease returns the increase of one field of a stream. Without m.hasIncreases, it is wrong for a stream that was
+// reset without a new start time: at best, it is then the increase on one side of the reset.
+func (m MetricQuery) getIncrease(row *query.Row, fieldIndex int) float64 {
 	values := row.Values[fieldIndex*aggregatesPerField:]
 	if row.Group[groupTemporality] == "delta" {
 		return values[offsetSum]
+	} else if m.hasIncreases {
+		return row.Values[len(streamFields)*aggregatesPerField+fieldIndex]
 	}
 	for _, increase := range [...]float64{
 		values[offsetLateMax] - values[offsetEarlyMin], values[offsetMax] - values[offsetMin],
@@ -204,12 +213,12 @@ func (m MetricQuery) computeTotalLevel(rows []query.Row) (level, weight float64)
 	firstPoints := slices.Clone(m.Symptom.FirstPoints)
 	for index := range rows {
 		row := &rows[index]
-		sum += getIncrease(row, 2)
+		sum += m.getIncrease(row, 2)
 		if row.Group[groupName] == m.Symptom.Name+"_sum" {
-			sum += getIncrease(row, 0)
+			sum += m.getIncrease(row, 0)
 			continue
 		}
-		increase := getIncrease(row, 0) + getIncrease(row, 1)
+		increase := m.getIncrease(row, 0) + m.getIncrease(row, 1)
 		if m.Symptom.Measure != detect.MeasureShare || m.hasOutcome(row) {
 			increase += m.takeFirstPoint(&firstPoints, row)
 		}
@@ -277,9 +286,13 @@ var measureNames = map[detect.Measure]string{
 	detect.MeasureIncrease: "increase",
 }
 
-func describeSeriesRows(symptom *detect.Symptom) string {
-	return "Each series of " + formatMetric(symptom) +
+func (m MetricQuery) describeRows() string {
+	text := "Each series of " + formatMetric(m.Symptom) +
 		", with the sum, minimum, maximum, first-half minimum and second-half maximum of its value, count and sum"
+	if m.hasIncreases {
+		text += ", then their increases"
+	}
+	return text
 }
 
 func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
@@ -287,15 +300,16 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	windows := p.fitWindows(symptom, callgraph.Windows{Baseline: queries[0].Times, Current: queries[1].Times})
 	queries[0].Times, queries[1].Times = windows.Baseline, windows.Current
 	for window := range queries {
+		queries[window].hasIncreases = p.CanQueryExactCounts
 		queries[window].fitWholeIntervals()
 	}
 	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by " +
 		getGaugeGroup(symptom)
 	if _, isGauge := gaugeOperations[symptom.Measure]; !isGauge {
-		subject = describeSeriesRows(symptom)
+		subject = queries[0].describeRows()
 	}
 	addWindow := func(text string, times model.TimeRange) *Query {
-		request := MetricQuery{symptom, times}.BuildRequest()
+		request := MetricQuery{symptom, times, p.CanQueryExactCounts}.BuildRequest()
 		if !times.IsEmpty() {
 			times.Start = int64(request.Start)
 		}

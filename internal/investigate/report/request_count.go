@@ -1,12 +1,15 @@
 package report
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
@@ -25,9 +28,8 @@ type requestCountPlan struct {
 	service string
 	times   model.TimeRange // Those of the impact. A query covers their start if they have too many records.
 	metric  MetricQuery
-	// counter reads metric, records counts spans or logs, and weightedSpan states weight. Each can be nil.
-	counter, records, weightedSpan *Query
-	weight                         float64
+	// counter reads metric, and records counts spans or logs. Each can be nil.
+	counter, records *Query
 }
 
 // outcomeCounts is the number of requests in times, by semconv.Outcome.
@@ -62,7 +64,7 @@ func (p *CausePlan) selectImpactTimes(symptom *detect.Symptom) model.TimeRange {
 // planRequestCount counts the requests of the service of symptom while that lasts.
 func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan {
 	service := symptom.Service
-	plan := &requestCountPlan{service: service, weight: 1, times: p.selectImpactTimes(symptom)}
+	plan := &requestCountPlan{service: service, times: p.selectImpactTimes(symptom)}
 	limitTimes := func(signal model.Signal) model.TimeRange {
 		times, rate := plan.times, p.scope.SumRates(signal, service)
 		if rate*time.Duration(times.End-times.Start).Seconds() > maxCountedRecords {
@@ -76,9 +78,9 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 		counter = p.findOutcomeCounter(service)
 	}
 	if counter != nil {
-		plan.metric = MetricQuery{counter, limitTimes(model.Metrics)}
+		plan.metric = MetricQuery{counter, limitTimes(model.Metrics), p.CanQueryExactCounts}
 		request := plan.metric.BuildCountRequest()
-		plan.counter = p.addQuery(describeSeriesRows(counter)+", and its earlier points, for the number of requests.",
+		plan.counter = p.addQuery(plan.metric.describeRows()+", and its earlier points, for the number of requests.",
 			model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, request)
 	}
 	if symptom.Filter != nil {
@@ -95,24 +97,31 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 	if p.CanQueryOutcomes {
 		fields = []string{kernel.FieldOutcome}
 	}
-	subject := "Count of the requests of " + service + " by " + fields[0] + ", during the impact."
+	subject, aggregates := "Count", []query.Aggregate{countRows}
+	if p.hasSamplingWeights() {
+		subject, aggregates = "Count and sampling weight", append(aggregates, sumWeights(nil))
+	}
+	subject += " of the requests of " + service + " by " + fields[0] + ", during the impact."
 	plan.records = p.addQuery(subject, limitTimes(model.Traces), query.Request{
-		Signal: model.Traces, Filter: FilterRequests(p.scope, service),
-		GroupBy: fields, Aggregates: []query.Aggregate{countRows},
+		Signal: model.Traces, Filter: FilterRequests(p.scope, service), GroupBy: fields, Aggregates: aggregates,
 	})
-	span := p.example // The spans of a trace inherit its trace state.
-	for _, callPath := range p.diagnosis.CallPaths {
-		if callPath.Request != nil && callPath.Request.Service == service {
-			span = callPath.Request
-		}
-	}
-	if span != nil {
-		plan.weight = semconv.GetSamplingWeight(block.GetTraceState(span.GetExtra()))
-	}
-	if plan.weight > 1 {
-		plan.weightedSpan = p.addSpanQuery("A bad span, whose trace state has its sampling probability.", span)
-	}
 	return plan
+}
+
+// hasSamplingWeights reports whether a bad span has a trace state of OpenTelemetry, which the spans of its trace
+// inherit. Only then do queries read the weights, because the rollups answer plain counts.
+func (p *CausePlan) hasSamplingWeights() bool {
+	spans := []*callgraph.Span{p.example}
+	for _, callPath := range p.diagnosis.CallPaths {
+		spans = append(spans, callPath.Request)
+	}
+	return p.CanQueryExactCounts && slices.ContainsFunc(spans, func(span *callgraph.Span) bool {
+		return span != nil && bytes.Contains(block.GetTraceState(span.GetExtra()), []byte("ot="))
+	})
+}
+
+func sumWeights(filters []query.Filter) query.Aggregate {
+	return query.Aggregate{Op: query.OpSum, Field: kernel.FieldSamplingWeight, Filter: filters}
 }
 
 // findOutcomeCounter returns the counter of service whose share of bad outcomes the cause raises, or nil.
@@ -150,7 +159,7 @@ func (m MetricQuery) listIncreases(rows []query.Row) []float64 {
 		isNew := row.Group[groupTemporality] != "delta" && row.Values[len(row.Values)-2] == 0 &&
 			(hasEarlierPoints[row.Group[0]] || row.Values[len(row.Values)-1] > 0)
 		for fieldIndex := 0; fieldIndex < 2 && row.Group[groupName] != m.Symptom.Name+"_sum"; fieldIndex++ {
-			increases[index] += getIncrease(&row, fieldIndex)
+			increases[index] += m.getIncrease(&row, fieldIndex)
 			if first := row.Values[fieldIndex*aggregatesPerField+offsetMin]; isNew && first > 0 {
 				increases[index] += first
 			}
@@ -169,12 +178,15 @@ func (r *requestCountPlan) countByMetric() outcomeCounts {
 	return counts
 }
 
-func (r *requestCountPlan) countByRecords() outcomeCounts {
+// countByRecords counts a span once or, with isWeighted, by its sampling weight if the query has that.
+func (r *requestCountPlan) countByRecords(isWeighted bool) outcomeCounts {
 	counts := outcomeCounts{byOutcome: map[semconv.Outcome]float64{}}
 	if r.records != nil {
 		counts.times = model.TimeRange{Start: int64(r.records.Request.Start), End: int64(r.records.Request.End)}
 		for _, row := range r.records.Rows {
-			if fields := r.records.Request.GroupBy; fields != nil {
+			if fields := r.records.Request.GroupBy; fields != nil && isWeighted {
+				counts.addRequests(getRowOutcome(fields, row), row.Values[len(row.Values)-1])
+			} else if fields != nil {
 				counts.addRequests(getRowOutcome(fields, row), row.Values[0])
 			} else {
 				counts.addRequests(semconv.OutcomeRejected, row.Values[0])
@@ -189,27 +201,28 @@ func (r *requestCountPlan) countByRecords() outcomeCounts {
 func (r *requestCountPlan) evaluate() (*RequestCount, string) {
 	// A counter with far fewer requests than the spans stand for is that of a part, or is computed from sampled spans.
 	const minCounterShare = 0.5
-	counts, spanCounts, weight := r.countByMetric(), r.countByRecords(), 1.0
+	counts, spanCounts, weightedCounts := r.countByMetric(), r.countByRecords(false), r.countByRecords(true)
 	basis, source := client.BasisSpans, "by its spans. If those are sampled, the true numbers are greater"
 	switch {
-	case counts.total > 0 && counts.getRate() >= minCounterShare*spanCounts.getRate()*r.weight &&
+	case counts.total > 0 && counts.getRate() >= minCounterShare*weightedCounts.getRate() &&
 		counts.total-counts.byOutcome[semconv.OutcomeOK] >=
 			minCounterShare*(spanCounts.total-spanCounts.byOutcome[semconv.OutcomeOK]):
 		basis, source = client.BasisCounter, "by the exported points of "+formatMetric(r.metric.Symptom)
 	case r.records != nil && r.records.Request.Signal == model.Logs:
 		counts, basis, source = spanCounts, client.BasisLogs, "by its logs"
-	case r.weightedSpan != nil && len(r.weightedSpan.Rows) > 0:
-		counts, weight, basis = spanCounts, r.weight, client.BasisWeightedSpans
-		source = "by spans that are sampled at " + formatQuantity(1/weight, detect.UnitRatio)
+	case weightedCounts.total > spanCounts.total:
+		counts, basis = weightedCounts, client.BasisWeightedSpans
+		source = "by spans that are sampled at " + formatQuantity(spanCounts.total/counts.total, detect.UnitRatio) + " overall"
 	default:
 		counts = spanCounts
 	}
 	if counts.total == 0 || r.times.IsEmpty() {
 		return nil, ""
 	}
-	scale := weight * float64(r.times.End-r.times.Start) / float64(counts.times.End-counts.times.Start)
+	scale := float64(r.times.End-r.times.Start) / float64(counts.times.End-counts.times.Start)
+	isEstimate := scale != 1 || basis == client.BasisWeightedSpans
 	convertCount := func(count float64) int64 {
-		if scale != 1 {
+		if isEstimate {
 			count = RoundFigure(count * scale)
 		}
 		return int64(math.Round(min(count, 1<<53)))
@@ -223,7 +236,7 @@ func (r *requestCountPlan) evaluate() (*RequestCount, string) {
 		source = "extrapolated from the count " + formatTimes(counts.times) + ", " + source
 	}
 	var qualifier, rejections string
-	if scale != 1 {
+	if isEstimate {
 		qualifier = "about "
 	}
 	if result.Rejected > 0 {

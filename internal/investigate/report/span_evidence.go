@@ -183,8 +183,13 @@ func (p *CausePlan) planSpans(
 	spans spanSelection, kind detect.Kind, windows callgraph.Windows, separator *attribution.Separator,
 ) (measurements []measurement) {
 	request, groups := query.Request{Signal: model.Traces, Filter: spans.listFilters()}, listGroups(separator)
+	isWeighted, subject := (kind == detect.Failures || kind == detect.Rejections) && p.hasSamplingWeights(), "Count"
 	for _, group := range groups {
-		request.Aggregates = append(request.Aggregates, query.Aggregate{Op: query.OpCount, Filter: group.filters},
+		count := query.Aggregate{Op: query.OpCount, Filter: group.filters}
+		if isWeighted { // A sampler can prefer failures.
+			count, subject = sumWeights(group.filters), "Sampling weight"
+		}
+		request.Aggregates = append(request.Aggregates, count,
 			query.Aggregate{Op: query.OpAvg, Field: "duration_ns", Filter: group.filters})
 	}
 	name, unit, outcome := "rate of ", detect.UnitPerSecond, semconv.OutcomeOK
@@ -201,7 +206,7 @@ func (p *CausePlan) planSpans(
 		statusFields = listStatusFields()
 	}
 	request.GroupBy = slices.Concat(statusFields, spans.listPeerFields())
-	comparedMeasurement := p.addComparison("Count and mean duration of "+spans.String()+describeGroups(groups),
+	comparedMeasurement := p.addComparison(subject+" and mean duration of "+spans.String()+describeGroups(groups),
 		windows, request)
 	for index, group := range groups {
 		comparedMeasurement.figure.Name, comparedMeasurement.figure.Unit = name+spans.String()+group.suffix, unit

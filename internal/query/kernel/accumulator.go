@@ -20,6 +20,7 @@ type accumulator struct {
 	extremes   []number // Valid where the count is positive.
 	histograms []exact.Histogram
 	distincts  []exact.Distinct
+	points     []counterPoints
 	bins       []exact.Bin // A buffer of add.
 }
 
@@ -36,7 +37,8 @@ func resetAccumulators(buffer []accumulator, aggregation *Aggregation) []accumul
 func (a *accumulator) removeGroups() {
 	a.counts, a.sums, a.extremes, a.histograms = a.counts[:0], a.sums[:0], a.extremes[:0], a.histograms[:0]
 	clear(a.distincts)
-	a.distincts = a.distincts[:0]
+	clear(a.points)
+	a.distincts, a.points = a.distincts[:0], a.points[:0]
 }
 
 // addGroup appends a group without input.
@@ -55,6 +57,8 @@ func (a *accumulator) addGroup() {
 		a.histograms[group].Reset()
 	case OpCountDistinct:
 		a.distincts, _ = extend(a.distincts, 1)
+	case OpIncrease:
+		a.points = append(a.points, nil)
 	}
 }
 
@@ -117,6 +121,8 @@ func (a *accumulator) appendEncoded(buffer []byte, group uint32) []byte {
 		return a.histograms[group].AppendEncoded(buffer)
 	case len(a.distincts) > 0:
 		return a.distincts[group].AppendEncoded(buffer)
+	case len(a.points) > 0:
+		return a.points[group].appendEncoded(buffer)
 	case len(a.extremes) > 0 && a.counts[group] > 0:
 		return binary.AppendVarint(append(buffer, byte(a.extremes[group].toValue().Type)), a.extremes[group].bits)
 	default:
@@ -133,6 +139,8 @@ func (a *accumulator) mergeEncoded(reader *wire.Reader, group uint32) {
 		a.histograms[group].MergeEncoded(reader)
 	case len(a.distincts) > 0:
 		a.distincts[group].MergeEncoded(reader)
+	case len(a.points) > 0:
+		a.points[group].mergeEncoded(reader)
 	case len(a.extremes) > 0 && count > 0:
 		a.addExtreme(group, number{isFloat: block.Type(reader.ReadUvarint()) == block.Float, bits: reader.ReadVarint()})
 	}
@@ -152,10 +160,13 @@ func (a *accumulator) getSizeBytes() int64 {
 	for group := 0; group < len(a.distincts); group += stride {
 		sizeBytes += int64(stride) * a.distincts[group].GetSizeBytes()
 	}
+	for group := 0; group < len(a.points); group += stride {
+		sizeBytes += int64(stride * (int(unsafe.Sizeof(a.points)) + int(unsafe.Sizeof(counterPoint{}))*len(a.points[group])))
+	}
 	return sizeBytes
 }
 
-// getResult returns the value of group. Without input, that is NaN, except for a count and a sum.
+// getResult returns the value of group. Without input, that is NaN, except for a count, a sum and an increase.
 func (a *accumulator) getResult(group uint32, quantile float64) (result number) {
 	switch count := a.counts[group]; {
 	case a.Op == OpCount:
@@ -167,6 +178,8 @@ func (a *accumulator) getResult(group uint32, quantile float64) (result number) 
 		if result.bits, isInt = a.sums[group].GetInt(); !isInt {
 			result = newFloatNumber(a.sums[group].GetQuotient(1))
 		}
+	case a.Op == OpIncrease:
+		result = newFloatNumber(a.points[group].computeIncrease())
 	case a.Op == OpQuantile:
 		result = newFloatNumber(a.histograms[group].GetQuantile(quantile))
 	case count == 0:

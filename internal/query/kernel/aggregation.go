@@ -20,6 +20,8 @@ const (
 	OpQuantile = "quantile"
 	// OpCountDistinct needs model.Version050.
 	OpCountDistinct = "count_distinct"
+	// OpIncrease needs model.Version060.
+	OpIncrease = "increase"
 )
 
 // MaxWildcardValues is the number of distinct values above which a wildcard group-by omits a field.
@@ -106,9 +108,11 @@ func CompileAggregation(signal model.Signal, grouping Grouping) (*Aggregation, e
 func compileMeasure(signal model.Signal, measure Measure) (result compiledMeasure, err error) {
 	result.Measure = measure
 	switch {
-	case !slices.Contains([]string{OpCount, OpCountDistinct, OpSum, OpMin, OpMax, OpAvg, OpQuantile}, measure.Op):
+	case !slices.Contains([]string{OpCount, OpCountDistinct, OpSum, OpMin, OpMax, OpAvg, OpQuantile, OpIncrease},
+		measure.Op):
 		return result, model.Errorf(model.CodeInvalidArgument,
-			"aggregate op=%q is not supported: expected count, count_distinct, sum, min, max, avg or quantile", measure.Op)
+			"aggregate op=%q is not supported: expected count, count_distinct, sum, min, max, avg, quantile or increase",
+			measure.Op)
 	case measure.Field == "" && measure.Op != OpCount:
 		return result, model.Errorf(model.CodeInvalidArgument, "aggregate op=%q needs a field", measure.Op)
 	case !(measure.Quantile >= 0 && measure.Quantile <= 1):
@@ -182,6 +186,9 @@ func (a *Aggregation) ListColumns() (columns []string) {
 		}
 	}
 	for _, measure := range a.measures {
+		if measure.Op == OpIncrease {
+			columns = append(columns, block.ColumnTime)
+		}
 		if measure.field != nil {
 			columns = measure.field.appendColumns(columns)
 		}

@@ -303,6 +303,8 @@ func parseField(signal model.Signal, name string) (*field, error) {
 		return resourceHashField, nil
 	case name == FieldOutcome && signal == model.Traces:
 		return outcomeField, nil
+	case name == FieldSamplingWeight && signal == model.Traces:
+		return samplingWeightField, nil
 	}
 	for _, intrinsic := range intrinsicFields[signal] {
 		if intrinsic.name == name {

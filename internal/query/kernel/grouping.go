@@ -362,7 +362,11 @@ func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights
 				_, kinds := a.splitInputKinds(g.keys.Get(uint32(group)))
 				state.removeGroups()
 				state.addGroup()
-				state.add(0, state.getInputKind(kinds), end-first, g.values)
+				if kind := state.getInputKind(kinds); state.Op != OpIncrease {
+					state.add(0, kind, end-first, g.values)
+				} else if kind != inputAbsent {
+					state.points[0].addPoints(kind, g.values, source.GetTimes(), rows, g.order[first:end])
+				}
 				data = state.appendEncoded(data, 0)
 			}
 			first = end

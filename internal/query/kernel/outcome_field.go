@@ -17,6 +17,14 @@ var outcomeCodes = [...]*field{
 	newStatusCodeField(semconv.FieldRPCStatus, semconv.ParseGRPCCode),
 }
 
+// FieldSamplingWeight is the number of spans that a span represents, by its trace state. A record does not list it.
+const FieldSamplingWeight = "sampling_weight"
+
+var samplingWeightField = newField(FieldSamplingWeight, formatNumber,
+	layer{block.ColumnExtra, func(extra block.Value, _ *[]byte) block.Value {
+		return block.NewFloat(semconv.GetSamplingWeight(block.GetTraceState(extra.Bytes)))
+	}}).withFallback(block.NewFloat(1))
+
 var outcomeField = &field{
 	name: FieldOutcome, format: formatName, fallback: block.NewString(semconv.OutcomeNames[semconv.OutcomeOK]), isOutcome: true,
 	layers:    slices.Concat(outcomeCodes[0].layers, outcomeCodes[1].layers, outcomeCodes[2].layers),

@@ -1,0 +1,40 @@
+package query_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/query/querytest"
+)
+
+func TestIncreaseSpansResetsAndInterleavedBlocks(t *testing.T) {
+	var rows [2][]blocktest.Row
+	for index, value := range []any{100, 110.5, math.NaN(), 120, 5, 15, 2, 4} {
+		point := blocktest.Row{"time": index + 1, "name": "requests", "value": value}
+		rows[index%2] = append(rows[index%2], point)
+		rows[0] = append(rows[0], point, blocktest.Row{"time": index + 1, "name": "uptime", "value": index})
+	}
+	engine := querytest.NewEngine([]*block.Block{
+		blocktest.Build("a", model.Metrics, rows[1]...), blocktest.Build("a", model.Metrics, rows[0]...),
+	})
+	request := query.Request{Signal: model.Metrics, End: 100, GroupBy: []string{"name"}, Aggregates: []query.Aggregate{
+		{Op: query.OpIncrease, Field: "value"}, {Op: query.OpIncrease, Field: "count"},
+	}}
+	executeAt := func(epoch catalog.Epoch) (*query.Result, error) {
+		epoch.OldestUnflushed = []int64{0}
+		return engine.Execute(t.Context(), catalog.Snapshot{Tenant: "a", Epoch: &epoch}, request)
+	}
+	result, err := executeAt(catalog.Epoch{ClusterVersion: model.Version060})
+	if err != nil || len(result.Rows) != 2 || result.Rows[0].Values[0] != 39 || result.Rows[0].Values[1] != 0 ||
+		result.Rows[1].Values[0] != 7 {
+		t.Errorf("result=%+v err=%v, expected increases of 39 and 7, and 0 without input", result, err)
+	}
+	if _, err := executeAt(catalog.Epoch{ClusterVersion: model.Version050}); !model.HasCode(err, model.CodeInvalidArgument) {
+		t.Errorf("err=%v, expected a refusal before the upgrade is finalized", err)
+	}
+}
