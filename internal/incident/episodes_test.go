@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/ruler"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
@@ -94,6 +95,19 @@ func TestInstanceThatEndedBeforeItsEpisodeResolves(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTimelineHasTheStartOfALateAlert(t *testing.T) {
+	changes := newTransaction()
+	origin, late := changes.now, changes.newAlert("Backlog", "shop", 1)
+	changes.advanceTime(time.Minute)
+	changes.recordAlerts([]observation{changes.newAlert("Backlog", "shop", 2)})
+	changes.recordAlerts([]observation{late})
+	var violation error
+	if offsets := listAlertOffsets(changes.active[1], origin); offsets[0] != 0 {
+		violation = fmt.Errorf("the timeline has offsets=%v, expected 0 first", offsets)
+	}
+	knownbugtest.ExpectFailure(t, "episode_omits_start_of_late_alert", violation)
 }
 
 func TestIncidentIsOpenUntilItsLastInstanceResolves(t *testing.T) {

@@ -184,7 +184,8 @@ type Receipt struct {
 // filterWebhookAlerts keeps each resolution of tenant, because release 0.5.0 has opened incidents for every severity.
 func filterWebhookAlerts(alerts []ruler.Notification, tenant string) []ruler.Notification {
 	return slices.DeleteFunc(alerts, func(alert ruler.Notification) bool {
-		return alert.EndsAt.IsZero() && !needsIncident(alert) || cmp.Or(alert.Labels[ruler.TenantLabel], tenant) != tenant
+		isForeign := cmp.Or(alert.Labels[ruler.TenantLabel], tenant) != tenant
+		return isForeign || alert.EndsAt.IsZero() && !needsIncident(alert)
 	})
 }
 

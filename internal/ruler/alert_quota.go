@@ -23,9 +23,9 @@ type alertQuota struct {
 	freeBytes int64
 }
 
-// getAlertLimitBytes returns the size that the alerts of the current rule can reach. The later rules keep their previous
-// sizes. An eighth of the limit stays free for rules that grow, also in other groups; an alerting rule can take only a
-// sixteenth of what remains of that.
+// getAlertLimitBytes returns the size that the alerts of the current rule can reach. The later rules keep their
+// previous sizes. An eighth of the limit stays free for rules that grow, also in other groups; an alerting rule can
+// take only a sixteenth of what remains of that.
 func (e *evaluation) getAlertLimitBytes() int64 {
 	availableBytes, reservedBytes := e.freeBytes-e.laterBytes, min(maxGroupBytes, e.options.MemoryBytes)/8
 	return max(availableBytes-reservedBytes, availableBytes/16, minRuleAlertBytes)

@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// postQueue orders the requests of one Delivery to one Alertmanager. Each has all alerts of the Delivery, so a newer one
-// replaces the one that waits.
+// postQueue orders the requests of one Delivery to one Alertmanager. Each has all alerts of the Delivery, so a newer
+// one replaces the one that waits.
 type postQueue struct {
 	sender *alertSender
 	target *url.URL
@@ -34,9 +34,9 @@ func (q postQueues) postAlerts(ctx context.Context, alerts []postedAlert) (err e
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	results := make(chan error, len(q))
+	results, postContext := make(chan error, len(q)), context.WithoutCancel(ctx)
 	for _, queue := range q {
-		queue.addRequest(func() { results <- queue.sender.postBatches(context.WithoutCancel(ctx), queue.target, alerts) })
+		queue.addRequest(func() { results <- queue.sender.postBatches(postContext, queue.target, alerts) })
 	}
 	for range q {
 		select {

@@ -67,7 +67,7 @@ func TestStalledAlertmanagerDoesNotDelayTheOthers(t *testing.T) {
 		defer transport.mutex.Unlock()
 		if slow := transport.received["slow"]; !slices.Equal(transport.received["healthy"], names) ||
 			!slices.IsSorted(slow) || !slices.Contains(slow, "e") {
-			t.Errorf("received=%v, expected all at healthy, and an ordered subset with the last at slow", transport.received)
+			t.Errorf("received=%v, expected all at healthy, and the last in order at slow", transport.received)
 		}
 	})
 }

@@ -96,7 +96,7 @@ func TestLargeAlertingRulesLeaveMemoryToLaterRules(t *testing.T) {
 			}
 		}
 		if err := e.addSamples(&ruleState{}, newSamples(20_000), ruleState{}); err != nil || e.freeBytes < laterBytes {
-			t.Errorf("later_bytes=%d: the recording rule leaves free_bytes=%d, with error=%v", laterBytes, e.freeBytes, err)
+			t.Errorf("later_bytes=%d: the recording rule has free_bytes=%d and error=%v", laterBytes, e.freeBytes, err)
 		}
 	}
 }
