@@ -4,17 +4,23 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
+- [An object that returns after its accepted loss doubles resent rows](accepted-loss-returns-after-resend.md)
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [A new pod on a lagging host adds rows to a complete window](complete-window-ignores-lagging-source.md)
 - [Ends that coverage misses or misdates](ends-that-are-missed.md)
 - [A fact about a pod ends its namesake in another namespace](facts-ignore-namespace.md)
 - [One limit stands for all containers of a service](investigation-wrong-resource-limit.md)
+- [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [A late source is listed as current after an empty batch](late-source-is-current-after-empty-batch.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
+- [A merge can exceed a small memory budget](merge-exceeds-memory.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
+- [A label that a query has renamed keeps an erased value](renamed-label-keeps-erased-value.md)
+- [The margins of redundant servers make large instant queries fail](replica-margins-exceed-query-memory.md)
+- [Old events have the time of their cell](report-dates-onset-by-cell.md)
 - [Rule groups that record one metric name wait for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
@@ -44,6 +50,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Small cases of the read APIs](read-api-small-cases.md)
 - [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
+- [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
@@ -137,6 +144,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A compaction neither finished nor failed under load](compact-under-load.md)
 - [`admin compact` did not wait for the move of a late output](compaction-omits-late-output.md)
 - [Repeated compactions prevented every restore point](compactions-prevent-restore-points.md)
+- [Comparisons skipped long texts, numeric arrays and non-finite numbers](compare-skips-some-values.md)
 - [A complete erasure left values in reports](complete-erasure-leaves-value-in-report.md)
 - [Two attempts in flight on different routes were both stored](concurrent-attempts-on-two-routes.md)
 - [Concurrent exports waited for each other's memory, until one was aborted](concurrent-exports-deadlock.md)
@@ -173,6 +181,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Dense refusals kept a healthy tenant minutes behind](dense-refusals-delay-investigations.md)
 - [A deposed leader's report ended a held epoch](deposed-leader-ends-held-epoch.md)
 - [A deposed leader made a stored report get 404](deposed-leader-hides-stored-report.md)
+- [`dev` announced writes that it refused](dev-announces-writes-too-early.md)
 - [A resumed development cluster forgot its configuration](dev-resume-forgets-config.md)
 - [A mistyped prefix on one node committed unreadable objects](differing-bucket-prefix.md)
 - [One node's shorter tier ages were not reported](differing-tier-ages-not-reported.md)
@@ -221,6 +230,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A full disk without parts counted as healthy](full-disk-without-parts-is-not-reported.md)
 - [Disks that were full of flushed parts never emptied](full-disks-of-flushed-parts-never-expire.md)
 - [Small disks without a bucket stayed full when flushed parts mixed two retentions](full-disks-with-two-retentions.md)
+- [A rejected future record doubled a retry after a recovery](future-record-doubles-retry-after-recovery.md)
 - [The gap for late records was missing in two cases, and needless in one](gap-for-late-records-is-missing-or-needless.md)
 - [A gateway's batch waited for the shard of another host](gateway-batch-waits-for-other-shard.md)
 - [A grouping by log body reserved too little memory](grouping-by-body-reserves-too-little.md)
@@ -330,7 +340,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The version of one signal was compared with that of another](investigation-version-differs-by-signal.md)
 - [Windows beyond the data](investigation-window-beyond-data.md)
 - [Figures contradicted the data](investigation-wrong-figures.md)
-- [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
+- [Impact counts ignored counter resets and unequal sampling](investigation-wrong-impact-counts.md)
 - [Investigations delayed the alerts of other tenants](investigations-starve-alert-rules.md)
 - [Jaeger's dependencies omitted a parent outside the range](jaeger-dependencies-omit-distant-parents.md)
 - [Sampled Jaeger dependencies differed between requests](jaeger-dependencies-vary-under-pin.md)
@@ -342,12 +352,14 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A JSON `null` shifts the later elements of an array](json-null-shifts-array-elements.md)
 - [A keys file that was empty and then invalid refused every request](keys-file-empty-then-invalid.md)
 - [A deleted key kept working, and an empty keys file lost batches](keys-file-update-faults.md)
+- [Large alerting rules took the memory of the later rules of their group](large-alerts-starve-later-rules.md)
 - [A large batch got 429 for ever](large-batch-never-admitted.md)
 - [Replaying one large batch of 0.3.0 exceeded the budget](large-batch-of-0-3-0-exceeds-memory.md)
 - [A large batch never committed on a slow link](large-entry-never-commits-on-a-slow-link.md)
 - [A large pinned page gets 400 during the upgrade](large-page-during-upgrade.md)
 - [A large resource was stored once for each day of its records](large-resource-is-stored-once-per-day.md)
 - [Healthy peers counted as silent during large responses](large-rpc-payload-counts-as-silence.md)
+- [An incident stayed open if a late alert ended before its episode began](late-alert-never-resolves.md)
 - [A new instance whose first batch lacked a watermark was no successor](late-first-watermark-is-no-successor.md)
 - [A report said that a late host had stopped sending](late-host-called-stopped.md)
 - [The agent's watermark passed a new process that was 40 s late](late-process-behind-agent.md)
@@ -390,6 +402,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One batch with many services stopped all flushes](many-services-stop-all-flushes.md)
 - [Thousands of tenants exhausted a replacement node](many-tenants-kill-replacement-node.md)
 - [A mask made a JSON body invalid](mask-makes-json-body-invalid.md)
+- [A masked label matched another series](mask-matches-other-series.md)
 - [A changed mask hid the stored rows of a resend](masked-retry-doubles.md)
 - [A masked series counted as a new one](masked-series-counts-twice.md)
 - [MCP's `get_trace` omitted a failed span](mcp-trace-omits-failed-span.md)
@@ -408,10 +421,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A new or steadily late instance got its caller blamed](new-instance-is-not-lagging.md)
 - [A short-lived process ended a stalled one](new-process-replaces-stalled-session.md)
 - [A new scrape succeeded a stalled instance of the same protocol](new-scrape-replaces-stalled-instance.md)
+- [A resend in a new session doubled records without a time](new-session-doubles-untimed-rows.md)
 - [A default `no_anomaly` had a false gap about further signals](no-anomaly-counts-unlisted-signals.md)
 - [A node forwarded nothing to replicas that were cut off from the catalog](no-forwarding-to-replicas-without-catalog.md)
 - [A node that failed just before add-shards blocked the new shards, and backups](node-failure-blocks-added-shards.md)
 - [A node without the bucket stopped moves silently, and failed reads of manifest files](node-without-bucket.md)
+- [A numbered resend doubled rows after the loss of a log](numbered-resend-doubles-beside-lost-index.md)
 - [The scrub skipped objects, and reported damage only in the log](object-scrub-skips-objects.md)
 - [Some responses of the object store were misread](object-store-responses-misread.md)
 - [An old clone of a running node made it delete intact files](old-clone-deletes-last-copies.md)
@@ -478,6 +493,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A read got no answer while both copies were cut off](read-hangs-with-both-copies-cut-off.md)
 - [A node with a read-only or stalled disk counted as a replica](read-only-disk-counts-as-replica.md)
 - [The status said "readable" without any voter of a shard](readable-status-without-shard.md)
+- [Any reader could end a hold](reader-ends-hold.md)
 - [A replacement was ready without replicas](ready-before-replacement-has-replicas.md)
 - [Rebalancing left some parts in one zone](rebalancing-skips-second-zone.md)
 - [A reboot during a drain left groups without fault tolerance](reboot-during-drain-loses-fault-tolerance.md)
@@ -507,18 +523,20 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A report that was dated before retention was deleted](report-dated-before-retention.md)
 - [A report kept a value that a pattern had selected by its context](report-keeps-pattern-value.md)
 - [Reports and audit records stored values that a rule selects](report-stores-redacted-value.md)
+- [The impact of a growing failure was that of its first minutes](report-understates-growing-failure.md)
+- [Alerts on the requests of proxies, and on burn rates, got no cause](request-alert-loses-cause.md)
 - [The log of a request was named as a release](request-log-becomes-trigger.md)
 - [A fleet-wide request waits for the rebuild of a rollup gap (open)](request-waits-for-rollup-gap.md)
 - [After a recovery, a resend was a duplicate of rows that were gone](resend-after-recovery-is-dropped.md)
 - [A resend from the printed restore point was stored twice](resend-from-restore-point-doubles.md)
 - [A resend was dropped because of another batch's rows](resend-matches-rows-of-another-batch.md)
 - [A resend was dropped because another resend had the same rows](resend-shares-rows-with-another-resend.md)
-- [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [A gateway's first watermark made it the successor of a host that it never carried](resends-gateway-succeeds-host.md)
 - [A retry was stored twice after its part had lost another tenant's expired rows](resends-retry-after-partial-expiry.md)
 - [The scrape of a host succeeded its stalled OTLP metrics under another name](resends-stalled-origins.md)
 - [The order of resource attributes split streams](resource-attribute-order-splits-streams.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
+- [A restart doubled a gauge until its next export](restart-splits-series-until-next-export.md)
 - [A restarted agent's retry was stored again by a leader of 0.3.0](restarted-agent-spreads-retries.md)
 - [A replacement that restarted was ready before its repair](restarted-replacement-is-ready.md)
 - [A restarted survivor followed the catalog of the fenced nodes](restarted-survivor-follows-fenced-nodes.md)
@@ -527,6 +545,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A restore adopted a backup whose objects the bucket lacked](restore-ignores-missing-objects.md)
 - [A restore imported all parts in one catalog entry](restore-is-one-catalog-entry.md)
 - [After a restore, points without a time were stored in 1970](restore-lifts-the-retention-of-new-records.md)
+- [A restore listed no gap for abandoned parts](restore-omits-abandoned-parts.md)
 - [An old cluster deleted the objects of its successor](restored-cluster-deletes-objects.md)
 - [Clusters with a common ancestor overwrote each other's objects](restored-clusters-overwrite-objects.md)
 - [Rows of a restored flush were never compared with a resend](restored-flush-doubles-resend.md)
@@ -546,6 +565,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A returned machine retired the last copies of its replacement](returned-machine-retires-its-replacement.md)
 - [A returned machine ended the wait for a healthy voter](returned-node-ends-wait-for-voter.md)
 - [A returned machine took its name back during a pause](returned-node-takes-name-back.md)
+- [A part that returned doubled resent rows](returned-part-doubles-resent-rows.md)
 - [Evicted rollups were rebuilt and evicted again](rollup-eviction-cycle.md)
 - [The end of a rollup eviction lost unflushed rows](rollup-eviction-loses-unflushed.md)
 - [A large rollup gap was never rebuilt](rollup-gap-never-rebuilt.md)
@@ -584,6 +604,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A leader with a slow clock rejected current records after downtime](slow-leader-rejects-after-downtime.md)
 - [A shutdown could take over 8 s](slow-shutdown.md)
 - [A bucket that was slower after an outage stayed unreadable](slower-bucket-prolongs-outage.md)
+- [An upgrade left an incident open, and two edits resolved an alert](small-alert-cases.md)
 - [Small differences from Loki and Jaeger](small-differences-from-loki-and-jaeger.md)
 - [A small stall during a scale-out counted as a replacement](small-stall-during-scale-out-is-missed.md)
 - [Three small cases of reads under a snapshot](snapshot-read-small-cases.md)
@@ -596,6 +617,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One request with staleness markers blocked a node's ingest](staleness-markers-block-node-ingest.md)
 - [The check for stalled instances refused investigations of churning fleets](stall-check-is-quadratic.md)
 - [Instances that stalled as others started counted as replaced](stall-during-scale-out.md)
+- [An Alertmanager that did not answer delayed the pages of the other](stalled-alertmanager-delays-the-other.md)
 - [One stalled disk blocked the flushes of all nodes](stalled-disk-blocks-all-flushes.md)
 - [A live host's stalled logs counted as a scale-down](stalled-logs-count-as-scale-down.md)
 - [A stalled merge could write values after an erasure](stalled-merge-writes-unmasked.md)

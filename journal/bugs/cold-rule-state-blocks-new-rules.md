@@ -11,6 +11,6 @@ Found by an independent model tester.
 **Fix.** A node that has seen a group's creation searches only from that time. If the key has records from before, its first append
 conflicts, and it searches all.
 
-**Limit.** A node that restarts before the group's first evaluation still searches all times.
+**Limit.** A node that restarts before the group's first evaluation still searches all times, and so does one that has not read any rules since its start. The test met that in 3 of 12 runs, and now lists the rules on each node first.
 
 **Test.** `TestNewIncidentsAndGroupsNeedNoColdRecord` and `TestOnlyAGroupThatIsSeenToBeNewSkipsOlderRecords`.

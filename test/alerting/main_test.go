@@ -3,6 +3,7 @@ package alerting_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -109,7 +110,9 @@ func runQuery(t *testing.T, store *client.Client, text string, queryTime time.Ti
 func waitForEvaluation(t testing.TB, store *client.Client, minTime time.Time) (groups []client.RuleGroup) {
 	t.Helper()
 	waittest.WaitForSuccess(t, waitTimeout+time.Until(minTime), func() (err error) {
-		groups, err = store.ListRuleGroups(t.Context())
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout) // The client would repeat a 503 without end.
+		defer cancel()
+		groups, err = store.ListRuleGroups(ctx)
 		for _, group := range groups {
 			if !group.LastEvaluation.After(minTime) {
 				return fmt.Errorf("group=%+v has not passed time=%s", group, minTime)
