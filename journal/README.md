@@ -1,7 +1,7 @@
 # Design journal
 
 One entry per decision, with the options, their numbers and the failures. Entries describe the code of their day.
-[Status](status.md) has the state of the work on 0.5.0.
+[Status](status.md) has the state of the work on 0.6.0.
 
 ## Log, catalog and durability
 
@@ -26,10 +26,14 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Five voters](five-voters.md)
 - [A reboot during a zone outage](reboot-during-a-zone-outage.md)
 - [Recovering a group without a majority](quorum-recovery.md)
+- [The bucket as a witness of old disks](outside-stamps.md)
+- [Writes before a restore](restore-gate.md)
 
 ## Adoption
 
 - [Redaction, and the erasure of derived data](redaction.md)
+- [Masking by structure](masking-by-structure.md)
+- [A redaction rule on leaders that lack the catalog](redaction-fence.md)
 - [Loki's push API](loki-push.md)
 - [The Helm chart](kubernetes.md)
 - [Sign-in, audit and certificates](identity-and-audit.md)
@@ -37,6 +41,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 ## Ingest and coverage
 
 - [Deduplication](deduplication.md) ([partly superseded](equal-payloads.md))
+- [One decision for resends](resends.md)
 - [Equal payloads and batch IDs of different senders](equal-payloads.md)
 - [Resent spans](resent-spans.md)
 - [Watermarks and the stream table](watermarks.md) ([partly superseded](origin-progress.md))
@@ -123,11 +128,13 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Causes are chosen by competing hypotheses](competing-hypotheses.md)
 - [Rollups survive a zone](rollups-survive-a-zone.md)
 - [Overloaded investigations](investigation-overload.md)
+- [`no_anomaly` rests on a measurement](measured-no-anomaly.md)
 
 ## Alerts and incidents
 
 - [Rule evaluation](rule-evaluation.md)
 - [Incidents](incidents.md)
+- [Episodes of incidents](incident-episodes.md)
 
 ## Tests and measurements
 
