@@ -44,22 +44,28 @@ func TestAHarmlessHypothesisMustPredictTheUsualRequests(t *testing.T) {
 	}
 }
 
-func TestOnlyALogOfEachRequestCastsDoubtOnLostSpans(t *testing.T) {
-	t.Parallel()
+// Logs that go on fit both a change of sampling and a loss beside background work.
+func TestLogsThatKeepTheirRateCastDoubtOnLostSpans(t *testing.T) {
 	for _, logShare := range []float64{0.2, 1} {
-		data, instance := newTelemetry(), testInstance{service: "payments"}
-		for seconds := range data.generateTimes(-1500, 0, 8) {
-			if seconds < -500 || data.Float64() < 0.45 {
-				data.addRequest(seconds, testHop{testInstance: instance})
-			}
-			if data.Float64() < logShare {
-				data.addLog(instance, seconds, "exchange rates refreshed", false)
-			}
-		}
-		if result := data.analyze(t, Request{}); logShare < 1 {
-			checkCauses(t, result, paymentsLoss)
-		} else {
-			checkInconclusive(t, result)
+		for _, losesLogs := range []bool{false, true} {
+			t.Run(fmt.Sprint(logShare, losesLogs), func(t *testing.T) {
+				t.Parallel()
+				data, instance := newTelemetry(), testInstance{service: "payments"}
+				for seconds := range data.generateTimes(-1500, 0, 8) {
+					hasSpan := seconds < -500 || data.Float64() < 0.45
+					if hasSpan {
+						data.addRequest(seconds, testHop{testInstance: instance})
+					}
+					if data.Float64() < logShare && (hasSpan || !losesLogs) {
+						data.addLog(instance, seconds, "order placed", false)
+					}
+				}
+				if result := data.analyze(t, Request{}); losesLogs {
+					checkCauses(t, result, paymentsLoss)
+				} else {
+					checkInconclusive(t, result)
+				}
+			})
 		}
 	}
 }

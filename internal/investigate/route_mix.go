@@ -90,8 +90,8 @@ func hasWorseRoute(symptom *detect.Symptom, baseline, current changepoint.Sample
 }
 
 // computeRouteShare returns the share of the rise of a mean duration or a share that is due to more requests of slow or
-// failing routes. It returns 0 if a route has clearly become worse itself, or if those requests displace the usual
-// ones.
+// failing routes. It returns 0 if a route has clearly become worse itself. Failures, and routes without their
+// usual successes, explain nothing once they displace the usual requests.
 func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float64 {
 	symptom := queries[0].Symptom
 	rowsByRoute := [len(queries)]map[string][]query.Row{{}, {}}
@@ -105,10 +105,18 @@ func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 	currentMean, currentCount := queries[1].ComputeLevel(rows[1])
 	// Probes do not show how long other requests take.
 	requestMean, requestCount := queries[0].ComputeLevel(slices.DeleteFunc(slices.Clone(rows[0]), isProbeRow))
+	getRate := func(window int, count float64) float64 {
+		return count / float64(queries[window].Times.End-queries[window].Times.Start)
+	}
+	demandRatio := getRate(1, currentCount) / getRate(0, usualCount)
+	hasLostSuccesses := symptom.Kind != detect.Latency &&
+		detect.HaveDisplacedSuccesses(usualMean, currentMean, demandRatio)
 	var expectedMean, newRise, newShare float64
 	for _, route := range slices.Sorted(maps.Keys(rowsByRoute[1])) {
 		currentRouteMean, count := queries[1].ComputeLevel(rowsByRoute[1][route])
 		routeMean, baselineCount := queries[0].ComputeLevel(rowsByRoute[0][route])
+		before := changepoint.Sample{Sum: routeMean * baselineCount, Weight: baselineCount}
+		after := changepoint.Sample{Sum: currentRouteMean * count, Weight: count}
 		switch {
 		case count == 0:
 			continue
@@ -121,20 +129,14 @@ func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 			if len(rowsByRoute[1]) > len(rowsByRoute[0]) && detect.IsNewOperation(count/currentCount, usualCount) {
 				newRise, newShare = newRise+(currentRouteMean-routeMean)*count/currentCount, newShare+count/currentCount
 			}
-		case hasWorseRoute(symptom, changepoint.Sample{Sum: routeMean * baselineCount, Weight: baselineCount},
-			changepoint.Sample{Sum: currentRouteMean * count, Weight: count}):
+		case hasWorseRoute(symptom, before, after):
 			return 0
+		case hasLostSuccesses && (symptom.Kind == detect.Failures || !detect.KeepsSuccesses(before, after)):
+			routeMean = usualMean
 		}
 		expectedMean += routeMean * count / currentCount
 	}
-	getRate := func(window int, count float64) float64 {
-		return count / float64(queries[window].Times.End-queries[window].Times.Start)
-	}
-	demandRatio := getRate(1, currentCount) / getRate(0, usualCount)
-	switch {
-	case symptom.Kind != detect.Latency && detect.HaveDisplacedSuccesses(usualMean, currentMean, demandRatio):
-		return 0
-	case symptom.Kind == detect.Latency && !detect.HaveDisplacedOperations(newShare, demandRatio):
+	if symptom.Kind == detect.Latency && !detect.HaveDisplacedOperations(newShare, demandRatio) {
 		expectedMean += newRise // A new route can take any time, but should not fail.
 	}
 	return (expectedMean - usualMean) / (currentMean - usualMean)

@@ -10,6 +10,7 @@ Status: fixed
 rate proved a change of sampling.
 
 **Fix.** Those hypotheses fail once the usual requests have lost 20% to bad outcomes, or a third to new operations, in spans and in metrics. With 20% for
-both, 2 of 72 harmless new routes became a cause. Logs count the requests only from half their rate, and then give `inconclusive`.
+both, 2 of 72 harmless new routes became a cause. Logs that keep their rate give `inconclusive`. Counting them only from half the request rate
+[made sampling a cause](investigation-harmless-change-is-cause.md).
 
-**Test.** `TestAHarmlessHypothesisMustPredictTheUsualRequests`, `TestOnlyALogOfEachRequestCastsDoubtOnLostSpans`.
+**Test.** `TestAHarmlessHypothesisMustPredictTheUsualRequests`, `TestLogsThatKeepTheirRateCastDoubtOnLostSpans`.

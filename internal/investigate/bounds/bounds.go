@@ -8,6 +8,7 @@ package bounds
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -60,6 +61,10 @@ type Series struct {
 	Interval time.Duration
 	// IsOfRequests means that the series has all requests of the service, so that the service's limits hold for it.
 	IsOfRequests bool
+	// MixOffsets, if not nil, is the part of the level of each cell that the shares of its operations account for.
+	MixOffsets []float64
+	// CanBePlanned means that a fall of the level can be a scale-down, unless it reaches zero.
+	CanBePlanned bool
 	// Hosts are the samples of each host. Their usual level is at least that of Samples.
 	Hosts []HostSeries
 }
@@ -69,6 +74,8 @@ type HostSeries struct {
 	Host string
 	// FillSamples overwrites each element of samples.
 	FillSamples func(samples changepoint.Series)
+	// HasStopped means that the host only shows what is usual for a new one.
+	HasStopped bool
 }
 
 // Change is a part of the current window that is grossly worse than usual.
@@ -108,6 +115,8 @@ type Result struct {
 	Changes []Change `cbor:"3,keyasint,omitempty"`
 	// IsUntested means that the service has current records, but none that can show a symptom.
 	IsUntested bool `cbor:"4,keyasint,omitempty"`
+	// ScaleDowns are the changes of series with CanBePlanned, in a service whose requests were measured.
+	ScaleDowns []Change `cbor:"5,keyasint,omitempty"`
 }
 
 // Options is the question that Measure answers.
@@ -121,10 +130,18 @@ type Options struct {
 
 // Measure compares the current window of each of series with its baseline. It can change their samples.
 func Measure(options Options, series []Series) (result Result) {
+	hasRequests := slices.ContainsFunc(series, func(s Series) bool {
+		return s.IsOfRequests && s.Kind == detect.Throughput && s.Samples.Sum(options.Timeline.GetCurrent()).Sum > 0
+	})
 	for index := range series {
 		c := comparison{Options: options, Series: &series[index]}
 		limit, change := c.compareWindows()
-		if change.Z > 0 {
+		if change.Z > 0 && c.MixOffsets != nil {
+			change = c.confirmAtUsualMix(change)
+		}
+		if c.CanBePlanned && hasRequests && change.Current > 0 {
+			result.ScaleDowns = append(result.ScaleDowns, change)
+		} else if change.Z > 0 {
 			result.Changes = append(result.Changes, change)
 		}
 		for kindIndex, kind := range LimitKinds {

@@ -110,7 +110,9 @@ func TestAHostIsComparedWithItsServiceAndItself(t *testing.T) {
 		series := drawSeries(random, options, detect.Failures, 20, 0, changepoint.Interval{})
 		host := drawSeries(random, options, detect.Failures, 1, 0.5, changepoint.Interval{First: firstCell,
 			End: math.MaxInt})
-		series[0].Hosts = []HostSeries{{"web-1", func(samples changepoint.Series) { copy(samples, host[0].Samples) }}}
+		series[0].Hosts = []HostSeries{{
+			Host: "web-1", FillSamples: func(samples changepoint.Series) { copy(samples, host[0].Samples) },
+		}}
 		if changes := Measure(options, series).Changes; len(changes) != expectedCount || expectedCount > 0 &&
 			changes[0].Host != "web-1" {
 			t.Errorf("first_cell=%d: changes=%+v, expected %d of web-1", firstCell, changes, expectedCount)

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -17,6 +18,8 @@ type comparison struct {
 	Options
 	*Series
 	sums changepoint.Series // sums[cell] adds the samples before cell.
+	// isAtUsualMix means that the samples are without the MixOffsets.
+	isAtUsualMix bool
 }
 
 // reference is what a baseline shows.
@@ -52,14 +55,22 @@ func (c *comparison) compareWindows() (limit Limit, change Change) {
 		return limit, change
 	}
 	samples := make(changepoint.Series, len(c.Samples))
+	measureWorstHost := sync.OnceValue(func() reference { return c.measureWorstHost(baseline) })
 	for _, host := range c.Hosts {
-		host.FillSamples(samples)
+		if host.HasStopped {
+			continue
+		}
+		c.fillHostSamples(host, samples)
 		c.setSamples(samples)
 		var own Change
 		if c.findChange(&own, total, current); own.Z <= change.Z {
 			continue
 		}
-		if usual := c.measureReference(samples, baseline); usual.hasBaseline && usual.gross > total.gross {
+		usual := c.measureReference(samples, baseline)
+		if !usual.hasBaseline {
+			usual = measureWorstHost()
+		}
+		if usual.hasBaseline && usual.gross > total.gross {
 			own = Change{}
 			c.findChange(&own, usual, current)
 		}
@@ -68,6 +79,49 @@ func (c *comparison) compareWindows() (limit Limit, change Change) {
 		}
 	}
 	return limit, change
+}
+
+// confirmAtUsualMix returns change if it remains without the MixOffsets, and otherwise the change that does, if any.
+func (c *comparison) confirmAtUsualMix(change Change) Change {
+	c.isAtUsualMix = true
+	c.subtractMixOffsets(c.Samples)
+	if _, remainder := c.compareWindows(); remainder.Z == 0 || remainder.Host != change.Host {
+		return remainder
+	}
+	return change
+}
+
+func (c *comparison) subtractMixOffsets(samples changepoint.Series) {
+	for cell := range samples {
+		samples[cell].Sum -= float64(c.MixOffsets[cell] * samples[cell].Weight)
+	}
+}
+
+// fillHostSamples assumes the mix of the service, because the rollups do not have the operations of each host.
+func (c *comparison) fillHostSamples(host HostSeries, samples changepoint.Series) {
+	if host.FillSamples(samples); c.isAtUsualMix {
+		c.subtractMixOffsets(samples)
+	}
+}
+
+// measureWorstHost returns the reference of a new host, which can have taken over the work of any host that has served
+// for healthyQuantile of baseline.
+func (c *comparison) measureWorstHost(baseline changepoint.Interval) (worst reference) {
+	sumSeconds := func(samples changepoint.Series) (seconds float64) {
+		for _, b := range c.listBlocks(samples, nil, baseline) {
+			seconds += b.seconds
+		}
+		return seconds
+	}
+	samples, minSeconds := make(changepoint.Series, len(c.Samples)), healthyQuantile*sumSeconds(c.Samples)
+	for _, host := range c.Hosts {
+		c.fillHostSamples(host, samples)
+		usual := c.measureReference(samples, baseline)
+		if usual.hasBaseline && sumSeconds(samples) >= minSeconds && (!worst.hasBaseline || usual.gross > worst.gross) {
+			worst = usual
+		}
+	}
+	return worst
 }
 
 func (c *comparison) setSamples(samples changepoint.Series) {
@@ -139,6 +193,9 @@ func (c *comparison) measureReference(samples changepoint.Series, baseline chang
 		return blocks[index].GetLevel()
 	}
 	usual := findQuantile(healthyQuantile)
+	if c.Kind == detect.Failures {
+		usual = min(max(usual, 0), 1) // The MixOffsets can move a share out of its range.
+	}
 	level := usual
 	if c.Kind == detect.Throughput || c.Kind == detect.Lag {
 		usual, level = findQuantile(0.5), findQuantile(worstQuantile)

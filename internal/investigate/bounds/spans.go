@@ -27,7 +27,8 @@ func sumLogMillis(levelSum, spanCount int64) changepoint.Sample {
 
 // ListSpanSeries returns the failures, the latency and the successful throughput of the requests other than probes.
 func ListSpanSeries(options Options, rollups *summary.Summary) []Series {
-	requests, timeline := detect.RemoveProbes(rollups), options.Timeline
+	requests, operations := detect.RemoveProbes(rollups)
+	timeline := options.Timeline
 	firstCell := slices.IndexFunc(requests, func(cell summary.SpanCell) bool { return cell.Count > 0 })
 	if firstCell < 0 {
 		return nil
@@ -44,7 +45,7 @@ func ListSpanSeries(options Options, rollups *summary.Summary) []Series {
 	latency.MinRise, latency.SuccessShares = MinLatencyRiseMillis, make(changepoint.Series, len(requests))
 	for cell := firstCell; cell < len(requests); cell++ {
 		spans := &requests[cell]
-		failures.Samples[cell] = changepoint.Sample{Sum: float64(spans.FailureCount), Weight: float64(spans.Count)}
+		failures.Samples[cell] = getFailureSample(*spans)
 		latency.Samples[cell] = sumLogMillis(spans.LevelSum, spans.Count)
 		// A request also gets faster if it tolerates a call that fails fast.
 		badCount := min(max(spans.FailureCount+spans.RejectionCount, rollups.Calls[cell].FailureCount), spans.Count)
@@ -60,11 +61,16 @@ func ListSpanSeries(options Options, rollups *summary.Summary) []Series {
 			}
 		}
 	}
+	mix := operationMix{
+		operations: operations, requests: requests, timeline: timeline, current: timeline.GetCurrent(),
+		baseline: changepoint.Interval{First: min(firstCell, timeline.CurrentStart), End: timeline.CurrentStart},
+	}
+	failures.MixOffsets, latency.MixOffsets = mix.computeFailureOffsets(), mix.computeLatencyOffsets()
 	failures.Hosts, latency.Hosts = listHostSeries(options, rollups, requests)
 	return []Series{failures, latency, throughput}
 }
 
-// listHostSeries omits the hosts without a current request, and those that have stopped if options.IsOngoing.
+// listHostSeries sets HasStopped for the hosts without a current request, or a recent one if options.IsOngoing.
 func listHostSeries(
 	options Options, rollups *summary.Summary, requests []summary.SpanCell,
 ) (failures, latencies []HostSeries) {
@@ -79,16 +85,17 @@ func listHostSeries(
 			instancesByHost[instance.Host] = append(instancesByHost[instance.Host], instance)
 		}
 	}
+	if len(instancesByHost) == 1 {
+		return nil, nil
+	}
 	for _, host := range slices.Sorted(maps.Keys(instancesByHost)) {
 		instances := instancesByHost[host]
-		if len(instancesByHost) == 1 || !slices.ContainsFunc(instances, func(instance *summary.Instance) bool {
+		hasStopped := !slices.ContainsFunc(instances, func(instance *summary.Instance) bool {
 			return slices.ContainsFunc(instance.Cells[cells.First:],
 				func(cell summary.InstanceCell) bool { return cell.RequestCount > 0 })
-		}) {
-			continue
-		}
+		})
 		newSeries := func(getSample func(cell int, own *summary.InstanceCell) changepoint.Sample) HostSeries {
-			return HostSeries{host, func(samples changepoint.Series) {
+			return HostSeries{Host: host, HasStopped: hasStopped, FillSamples: func(samples changepoint.Series) {
 				clear(samples)
 				for _, instance := range instances {
 					for cell := instance.FirstCell; cell < instance.EndCell; cell++ {

@@ -263,6 +263,7 @@ func FindSymptoms(input Input) *Findings {
 		if !symptom.NeedsOnset {
 			d.findings.Score = max(d.findings.Score, symptom.GetStrength())
 		}
+		d.discountSampledMix(&symptom)
 		d.findings.Symptoms = append(d.findings.Symptoms, symptom)
 	}
 	d.matchAbsencesToRollouts()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -73,11 +74,11 @@ func (d *detector) separateProbes() {
 	}
 }
 
-// RemoveProbes returns the requests of rollups without the probes, unless it has no others.
-func RemoveProbes(rollups *summary.Summary) []summary.SpanCell {
+// RemoveProbes returns the requests of rollups and their operations without the probes, unless it has no others.
+func RemoveProbes(rollups *summary.Summary) ([]summary.SpanCell, []summary.Operation) {
 	d := detector{Input: Input{Summary: rollups}}
 	d.separateProbes()
-	return d.requests
+	return d.requests, d.operations
 }
 
 // examineSpans scans all requests together, each operation, each probe, and the calls to each peer.
@@ -270,31 +271,52 @@ func (d *detector) measureRateRatio(cells []summary.SpanCell, shift *changepoint
 	return rates[1].GetLevel() / rates[0].GetLevel()
 }
 
+// PriorSpanCount is the number of average spans that the usual mean of an operation includes, so that a rare one has
+// a mean.
+const PriorSpanCount = 2
+
 // estimateMixRise returns the rise of the mean of getSum during shift if each operation of spans had kept the mean of
-// its baseline. That includes a few average spans, so that a rare operation has one. Bad outcomes and new operations
-// that have displaced the usual requests are no new mix.
+// its baseline. Operations without their usual successes, and new ones, are no new mix once they have displaced the
+// usual requests.
 func (d *detector) estimateMixRise(spans *stratum, shift *changepoint.Shift, getSum spanSum) float64 {
-	const priorSpanCount = 2
 	if len(spans.operations) == 0 {
 		return 0
 	}
 	all, current := sumField(spans.cells, shift.BaselineCells, getSum), sumField(spans.cells, shift.Cells, getSum)
+	demandRatio := d.measureRateRatio(spans.cells, shift)
+	hasLostSuccesses := spans.Kind != Latency && HaveDisplacedSuccesses(all.GetLevel(), current.GetLevel(), demandRatio)
 	var rise, newRise, newCount float64
 	for _, operation := range spans.operations {
 		before, after := sumField(operation.Cells, shift.BaselineCells, getSum), sumField(operation.Cells, shift.Cells, getSum)
-		rise += after.Weight * (before.Sum - float64(all.GetLevel()*before.Weight)) / (before.Weight + priorSpanCount)
+		if hasLostSuccesses && !KeepsSuccesses(before, after) {
+			continue
+		}
+		rise += after.Weight * (before.Sum - float64(all.GetLevel()*before.Weight)) / (before.Weight + PriorSpanCount)
 		if before.Weight == 0 && IsNewOperation(after.Weight/current.Weight, all.Weight) {
 			newRise, newCount = newRise+after.Sum-float64(all.GetLevel()*after.Weight), newCount+after.Weight
 		}
 	}
-	switch demandRatio := d.measureRateRatio(spans.cells, shift); {
-	case spans.Kind != Latency && HaveDisplacedSuccesses(all.GetLevel(), current.GetLevel(), demandRatio):
-		return 0
-	case spans.Kind == Latency && !HaveDisplacedOperations(newCount/current.Weight, demandRatio) &&
-		!hasRetiredOperation(spans, shift):
+	if spans.Kind == Latency && !HaveDisplacedOperations(newCount/current.Weight, demandRatio) &&
+		!hasRetiredOperation(spans, shift) {
 		rise += newRise // A new operation can take any time, but should not fail.
 	}
 	return rise / max(current.Weight, 1)
+}
+
+// discountSampledMix discounts the part of a metric's mean latency that the operations of the spans, as a sample of
+// its requests, account for.
+func (d *detector) discountSampledMix(symptom *Symptom) {
+	if symptom.Kind != Latency || symptom.Measure != MeasureObservationMean || symptom.IsOutbound ||
+		symptom.Current <= symptom.Baseline {
+		return
+	}
+	requests := stratum{Symptom: Symptom{Kind: Latency}, cells: d.requests, operations: d.operations}
+	if usual := sumField(d.requests, symptom.BaselineCells, getDurationMicros); usual.Sum > 0 {
+		mixRatio := 1 + max(d.estimateMixRise(&requests, &symptom.Shift, getDurationMicros), 0)/usual.GetLevel()
+		// The Effect is that of the logarithm.
+		mixShare := portable.Log(mixRatio) / portable.Log(symptom.Current/symptom.Baseline)
+		symptom.Discount(symptom.Baseline + float64(mixShare*(symptom.Current-symptom.Baseline)))
+	}
 }
 
 // hasRetiredOperation reports whether an operation of spans has disappeared during shift, so that a new one can be its

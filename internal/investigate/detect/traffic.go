@@ -190,17 +190,17 @@ func (d *detector) compareOtherTraffic(
 		}
 		return float64(d.Summary.Activity[cell].LogCount), d.Timeline.GetSeconds(cell)
 	})
-	// Records below minRateRatio of the request rate do not count the requests.
+	// Records below minRateRatio of the request rate do not measure requests.
+	const minRateRatio = 0.1
 	for _, source := range [...]struct {
-		signal       model.Signal
-		rates        changepoint.Series
-		minRateRatio float64
-	}{{model.Metrics, d.GetMetricTraffic(), 0.1}, {model.Logs, logs, 0.5}} {
+		signal model.Signal
+		rates  changepoint.Series
+	}{{model.Metrics, d.GetMetricTraffic()}, {model.Logs, logs}} {
 		if source.rates == nil {
 			continue
 		}
 		before, after := source.rates.Sum(drop.BaselineCells), source.rates.Sum(drop.Cells)
-		if before.GetLevel() > source.minRateRatio*drop.Baseline && after.Weight > 0 {
+		if before.GetLevel() > minRateRatio*drop.Baseline && after.Weight > 0 {
 			// Counters include the probes, which go on.
 			probeShare := 1 - float64(sumCells(d.requests, drop.BaselineCells).Count)/float64(sumCells(d.Summary.Requests, drop.BaselineCells).Count)
 			other = changepoint.CompareSamples(before, after, LossTest)
@@ -309,6 +309,12 @@ func AreAdditional(shift *changepoint.Shift, demandRatio float64) bool {
 // HaveDisplacedSuccesses reports whether the rise of a share of bad requests has cost many successful ones.
 func HaveDisplacedSuccesses(usualShare, currentShare, demandRatio float64) bool {
 	return computeUsualLoss((1-currentShare)/(1-usualShare), demandRatio) >= RejectionTest.MaxDifference
+}
+
+// KeepsSuccesses reports whether an operation with the given shares of bad outcomes succeeds about as often as before.
+// The name of one that never succeeds, such as that of requests without a route, only restates their outcome.
+func KeepsSuccesses(baseline, current changepoint.Sample) bool {
+	return baseline.Sum < baseline.Weight && shareRatio*(1-current.GetLevel()) > 1-baseline.GetLevel()
 }
 
 // HaveDisplacedOperations reports whether new operations, which have newShare of the requests, have replaced many

@@ -22,27 +22,43 @@ func (a *Analysis) describeGrossChanges() (sentences []string) {
 			left.Changes[0].Z)
 	})
 	for _, result := range changed[:min(len(changed), maxCount)] {
-		change := result.Changes[0]
-		subject := map[detect.Kind]string{
-			detect.Failures: "share of failed requests", detect.Latency: "typical latency", detect.Lag: "backlog",
-			detect.Throughput: "rate of successful requests", detect.Unavailable: "availability",
-		}[change.Kind] + " of " + result.Service
-		if change.Name != "" {
-			subject = strings.Replace(subject, "successful ", "", 1) + " (" + change.Name + ")"
-		} else if change.Host != "" {
-			subject += " on " + change.Host
-		}
-		usual := "without a baseline"
-		if change.HasBaseline {
-			usual = "against " + formatQuantity(change.Usual, change.Unit) + " before"
-		}
-		sentences = append(sentences, fmt.Sprintf("From %s to %s, the %s was %s, %s.", formatClock(change.Times.Start),
-			formatClock(change.Times.End), subject, formatQuantity(change.Current, change.Unit), usual))
+		sentences = append(sentences, describeGrossChange(result.Service, result.Changes[0]))
 	}
 	if len(changed) > maxCount {
 		sentences = append(sentences, fmt.Sprintf("%d more services have such a change.", len(changed)-maxCount))
 	}
 	return sentences
+}
+
+func describeGrossChange(service string, change bounds.Change) string {
+	subject := map[detect.Kind]string{
+		detect.Failures: "share of failed requests", detect.Latency: "typical latency", detect.Lag: "backlog",
+		detect.Throughput: "rate of successful requests", detect.Unavailable: "availability",
+	}[change.Kind] + " of " + service
+	if change.Name != "" {
+		subject = strings.Replace(subject, "successful ", "", 1) + " (" + change.Name + ")"
+	} else if change.Host != "" {
+		subject += " on " + change.Host
+	}
+	usual := "without a baseline"
+	if change.HasBaseline {
+		usual = "against " + formatQuantity(change.Usual, change.Unit) + " before"
+	}
+	return fmt.Sprintf("From %s to %s, the %s was %s, %s.", formatClock(change.Times.Start),
+		formatClock(change.Times.End), subject, formatQuantity(change.Current, change.Unit), usual)
+}
+
+// addScaleDownNotes states the doubt about a few services that have lost replicas, but go on serving requests.
+func (a *Analysis) addScaleDownNotes() {
+	const maxCount = 5
+	var notes []string
+	for _, result := range a.Bounds {
+		if len(result.ScaleDowns) > 0 && len(notes) < maxCount {
+			notes = append(notes, describeGrossChange(result.Service, result.ScaleDowns[0])+
+				" That can be a scale-down or a fault; a metric of the desired replicas would decide.")
+		}
+	}
+	a.Notes = append(a.Notes, notes...)
 }
 
 // addUntestedServices states the services whose records can show no symptom. It forbids no_anomaly if the request is

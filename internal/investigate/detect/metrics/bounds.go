@@ -32,8 +32,8 @@ func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) 
 		case f.IsClient:
 			continue
 		case f.Class == semconv.ClassTargets:
-			shares, _ := d.buildAvailability(f)
-			addSeries(detect.Unavailable, "", shares)
+			shares, isCount := d.buildAvailability(f)
+			addSeries(detect.Unavailable, "", shares).CanBePlanned = isCount
 		case f.Class == semconv.ClassLatency:
 			latency := addSeries(detect.Latency, f.unit, d.buildLogarithms(f))
 			latency.UnitVariance, latency.IsOfRequests = getLatencyTest(f).UnitVariance, f.IsRequest && f.Quantile == 0
