@@ -69,7 +69,7 @@ reads the operations and instances of all services on about 90 cells, which the 
 ## What remains
 
 - Measure healthy fleet-wide requests, and windows of 1 to 7 days, with 4,000 services on a cluster.
-- The check omits error logs, rejections apart from the successes that they cost, calls, single operations, restarts, resources and counters of failures only.
+- The check omits calls, single operations, restarts and resources. Rejections, error logs and counters of failures count only as an outage.
 - A metric whose baseline has only probes gives a gross latency, because `weighRouteMix` runs only for a symptom. Run it for a change too.
 - Most remaining misses are losses of 50 to 90% in gauges, in sparse points, or since before the baseline. An earlier pause of over 5% of the baseline
   blinds the check of throughput, and widens its stated limit accordingly.

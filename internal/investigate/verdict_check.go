@@ -33,9 +33,9 @@ func (r reader) examineBounds(ctx context.Context, task servicesTask) ([]finding
 				options.DeliveredThrough[signal] = min(progress.DeliveredThrough[signal], r.snapshot.Epoch.SealedAt)
 			}
 		}
-		result := bounds.Measure(options,
-			append(bounds.ListSpanSeries(options, rollups), metrics.ListBoundedSeries(timeline,
-				rollups.HealthMetrics)...))
+		series := append(bounds.ListSpanSeries(options, rollups),
+			metrics.ListBoundedSeries(timeline, rollups.HealthMetrics)...)
+		result := bounds.Measure(options, append(series, bounds.ListLogSeries(rollups, series)...))
 		var current summary.ActivityCell
 		for cell := timeline.CurrentStart; cell < len(timeline.Cells); cell++ {
 			current.Add(&rollups.Activity[cell])

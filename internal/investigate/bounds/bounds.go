@@ -63,6 +63,9 @@ type Series struct {
 	IsOfRequests bool
 	// MixOffsets, if not nil, is the part of the level of each cell that the shares of its operations account for.
 	MixOffsets []float64
+	// CanBeHarmless means that Samples is a share of bad records that a healthy service can have too, as for
+	// detect.Rejections and detect.ErrorLogs. It counts only from maxFailureShare, in place of the good records.
+	CanBeHarmless bool
 	// CanBePlanned means that a fall of the level can be a scale-down, unless it reaches zero.
 	CanBePlanned bool
 	// Hosts are the samples of each host. Their usual level is at least that of Samples.
@@ -166,7 +169,7 @@ func (s *Series) getStandardError(level, weight float64) float64 {
 	const minVariance = 1e-12
 	variance := s.UnitVariance
 	switch s.Kind {
-	case detect.Failures:
+	case detect.Failures, detect.Rejections, detect.ErrorLogs:
 		variance = level * (1 - level)
 	case detect.Throughput:
 		variance = level
@@ -191,6 +194,9 @@ func (s *Series) getWorstLevel(sample changepoint.Sample) float64 {
 
 // getGrossLevel returns the level that is a gross change from level.
 func (s *Series) getGrossLevel(level float64) float64 {
+	if s.CanBeHarmless {
+		return maxFailureShare
+	}
 	switch s.Kind {
 	case detect.Failures:
 		return min(level+grossFailureRise, maxFailureShare)

@@ -195,6 +195,8 @@ func (c *comparison) measureReference(samples changepoint.Series, baseline chang
 	usual := findQuantile(healthyQuantile)
 	if c.Kind == detect.Failures {
 		usual = min(max(usual, 0), 1) // The MixOffsets can move a share out of its range.
+	} else if c.Kind == detect.Unavailable && usual == 0 {
+		usual = blocks[0].GetLevel() // No outage becomes usual by lasting.
 	}
 	level := usual
 	if c.Kind == detect.Throughput || c.Kind == detect.Lag {
@@ -260,7 +262,7 @@ func (c *comparison) widenLimit(limit *Limit, r reference, starts changepoint.In
 
 // findChange replaces change by a clearer one among the parts that start in starts.
 func (c *comparison) findChange(change *Change, r reference, starts changepoint.Interval) {
-	if !r.hasBaseline && c.Kind != detect.Failures {
+	if !r.hasBaseline && c.Kind != detect.Failures && c.Kind != detect.Rejections {
 		return
 	}
 	for part := range c.iterateParts(starts) {
@@ -269,7 +271,8 @@ func (c *comparison) findChange(change *Change, r reference, starts changepoint.
 			continue
 		}
 		z := c.getSign() * (sample.GetLevel() - r.gross) / c.getStandardError(r.gross, sample.Weight)
-		if z < max(changeZ, change.Z) || c.IsOngoing && c.hasEnded(part, r) {
+		if z < max(changeZ, change.Z) || c.CanBeHarmless && !c.hasReplacedSuccesses(part) ||
+			c.IsOngoing && c.hasEnded(part, r) {
 			continue
 		}
 		*change = Change{

@@ -22,6 +22,10 @@ func getFailureSample(spans summary.SpanCell) changepoint.Sample {
 	return changepoint.Sample{Sum: float64(spans.FailureCount), Weight: float64(spans.Count)}
 }
 
+func getRejectionSample(spans summary.SpanCell) changepoint.Sample {
+	return changepoint.Sample{Sum: float64(spans.RejectionCount), Weight: float64(spans.Count)}
+}
+
 func getLatencySample(spans summary.SpanCell) changepoint.Sample {
 	return sumLogMillis(spans.LevelSum, spans.Count)
 }
@@ -45,10 +49,10 @@ func (m *operationMix) computeOffsets(
 	return offsets
 }
 
-func (m *operationMix) computeFailureOffsets() []float64 {
-	return m.computeOffsets(getFailureSample, func(cells []summary.SpanCell) summary.SpanCell {
+func (m *operationMix) computeShareOffsets(getSample func(summary.SpanCell) changepoint.Sample) []float64 {
+	return m.computeOffsets(getSample, func(cells []summary.SpanCell) summary.SpanCell {
 		usual, current := sumSpans(cells, m.baseline), sumSpans(cells, m.current)
-		if current.Count > 0 && !detect.KeepsSuccesses(getFailureSample(usual), getFailureSample(current)) {
+		if current.Count > 0 && !detect.KeepsSuccesses(getSample(usual), getSample(current)) {
 			return summary.SpanCell{}
 		}
 		return usual

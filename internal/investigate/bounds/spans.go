@@ -25,7 +25,7 @@ func sumLogMillis(levelSum, spanCount int64) changepoint.Sample {
 		Weight: count}
 }
 
-// ListSpanSeries returns the failures, the latency and the successful throughput of the requests other than probes.
+// ListSpanSeries returns the outcomes, the latency and the successful throughput of the requests other than probes.
 func ListSpanSeries(options Options, rollups *summary.Summary) []Series {
 	requests, operations := detect.RemoveProbes(rollups)
 	timeline := options.Timeline
@@ -41,11 +41,13 @@ func ListSpanSeries(options Options, rollups *summary.Summary) []Series {
 	}
 	failures, latency := newSeries(detect.Failures, detect.UnitRatio), newSeries(detect.Latency, detect.UnitMillis)
 	throughput, samplingProbability := newSeries(detect.Throughput, detect.UnitPerSecond), 1.0
+	rejections := newSeries(detect.Rejections, detect.UnitRatio)
+	rejections.IsOfRequests, rejections.CanBeHarmless = false, true
 	latency.UnitVariance = logPerLevel * logPerLevel * detect.EstimateLevelVariance(requests[timeline.CurrentStart:])
 	latency.MinRise, latency.SuccessShares = MinLatencyRiseMillis, make(changepoint.Series, len(requests))
 	for cell := firstCell; cell < len(requests); cell++ {
 		spans := &requests[cell]
-		failures.Samples[cell] = getFailureSample(*spans)
+		failures.Samples[cell], rejections.Samples[cell] = getFailureSample(*spans), getRejectionSample(*spans)
 		latency.Samples[cell] = sumLogMillis(spans.LevelSum, spans.Count)
 		// A request also gets faster if it tolerates a call that fails fast.
 		badCount := min(max(spans.FailureCount+spans.RejectionCount, rollups.Calls[cell].FailureCount), spans.Count)
@@ -65,9 +67,10 @@ func ListSpanSeries(options Options, rollups *summary.Summary) []Series {
 		operations: operations, requests: requests, timeline: timeline, current: timeline.GetCurrent(),
 		baseline: changepoint.Interval{First: min(firstCell, timeline.CurrentStart), End: timeline.CurrentStart},
 	}
-	failures.MixOffsets, latency.MixOffsets = mix.computeFailureOffsets(), mix.computeLatencyOffsets()
+	failures.MixOffsets, latency.MixOffsets = mix.computeShareOffsets(getFailureSample), mix.computeLatencyOffsets()
+	rejections.MixOffsets = mix.computeShareOffsets(getRejectionSample)
 	failures.Hosts, latency.Hosts = listHostSeries(options, rollups, requests)
-	return []Series{failures, latency, throughput}
+	return []Series{failures, latency, throughput, rejections}
 }
 
 // listHostSeries sets HasStopped for the hosts without a current request, or a recent one if options.IsOngoing.

@@ -34,6 +34,7 @@ func describeGrossChange(service string, change bounds.Change) string {
 	subject := map[detect.Kind]string{
 		detect.Failures: "share of failed requests", detect.Latency: "typical latency", detect.Lag: "backlog",
 		detect.Throughput: "rate of successful requests", detect.Unavailable: "availability",
+		detect.Rejections: "share of rejected requests", detect.ErrorLogs: "share of errors in the logs",
 	}[change.Kind] + " of " + service
 	if change.Name != "" {
 		subject = strings.Replace(subject, "successful ", "", 1) + " (" + change.Name + ")"

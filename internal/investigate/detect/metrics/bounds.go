@@ -12,7 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// ListBoundedSeries returns the failures, latencies and throughput of the requests that a service handles, its
+// ListBoundedSeries returns the outcomes, latencies and throughput of the requests that a service handles, its
 // available targets and its backlogs.
 func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) (result []bounds.Series) {
 	d := acquireDetector(timeline, "", series)
@@ -21,7 +21,7 @@ func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) 
 		addSeries := func(kind detect.Kind, unit string, samples changepoint.Series) *bounds.Series {
 			result = append(result, bounds.Series{
 				Kind: kind, Signal: model.Metrics, Name: f.name, Unit: unit, Samples: slices.Clone(samples),
-				Interval: d.getInterval(f), IsOfRequests: f == d.trafficFamily,
+				Interval: d.getInterval(f), IsOfRequests: f == d.trafficFamily && kind != detect.Rejections,
 			})
 			return &result[len(result)-1]
 		}
@@ -46,9 +46,16 @@ func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) 
 			}
 		case f.Class == semconv.ClassSuccess || f.Class == semconv.ClassFailures && f.Instrument == semconv.Gauge:
 			addSeries(detect.Failures, detect.UnitRatio, d.buildGaugeShares(f))
+		case f.Class == semconv.ClassFailures && d.traffic != nil: // Its events need not be requests.
+			addSeries(detect.Failures, detect.UnitRatio, d.buildSeries(func(cell int) (sum, weight float64) {
+				return min(f.countEvents(cell), d.traffic[cell].Sum), d.traffic[cell].Sum
+			})).CanBeHarmless = true
 		}
 		if f.IsRequest && f.Instrument != semconv.Gauge && f.hasOutcome(semconv.OutcomeFailed) {
 			addSeries(detect.Failures, detect.UnitRatio, d.buildShares(f, semconv.OutcomeFailed))
+		}
+		if f.IsRequest && f.Instrument != semconv.Gauge && f.hasOutcome(semconv.OutcomeRejected) {
+			addSeries(detect.Rejections, detect.UnitRatio, d.buildShares(f, semconv.OutcomeRejected)).CanBeHarmless = true
 		}
 		// A scale-out lowers the mean of a gauge.
 		if f == d.trafficFamily && f.Instrument != semconv.Gauge {
