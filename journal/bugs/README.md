@@ -21,6 +21,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A label that a query has renamed keeps an erased value](renamed-label-keeps-erased-value.md)
 - [The margins of redundant servers make large instant queries fail](replica-margins-exceed-query-memory.md)
 - [Old events have the time of their cell](report-dates-onset-by-cell.md)
+- [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Rule groups that record one metric name wait for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
@@ -535,7 +536,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A retry was stored twice after its part had lost another tenant's expired rows](resends-retry-after-partial-expiry.md)
 - [The scrape of a host succeeded its stalled OTLP metrics under another name](resends-stalled-origins.md)
 - [The order of resource attributes split streams](resource-attribute-order-splits-streams.md)
-- [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [A restart doubled a gauge until its next export](restart-splits-series-until-next-export.md)
 - [A restarted agent's retry was stored again by a leader of 0.3.0](restarted-agent-spreads-retries.md)
 - [A replacement that restarted was ready before its repair](restarted-replacement-is-ready.md)

@@ -1,6 +1,6 @@
 # A restart of all nodes at full load did not recover (not reproduced)
 
-Status: fixed
+Status: open
 
 - **Found by:** A model, in a run at full load.
 - **Symptom:** See [rollup recovery](../rollup-recovery.md). Replicas fell behind, and their rebuild starved flushes and
