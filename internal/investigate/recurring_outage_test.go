@@ -3,11 +3,11 @@ package investigate
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -85,12 +85,16 @@ func TestTargetsThatHaveLongBeenDownAreNotHealthy(t *testing.T) {
 	}
 }
 
-func TestKnownBugARecurringStopIsHealthy(t *testing.T) {
+func TestARecurringStopIsADoubt(t *testing.T) {
 	t.Parallel()
-	var err error
-	result := newRecurringOutage("stopped counter", true, false).analyze(t, Request{})
-	if result.Verdict == report.VerdictNoAnomaly {
-		err = fmt.Errorf("summary=%q gaps=%q, expected another verdict", result.Summary, result.Gaps)
+	for _, isOngoing := range []bool{false, true} {
+		for _, service := range []string{"", "payments"} {
+			result := newRecurringOutage("stopped counter", isOngoing, false).analyze(t, Request{Service: service})
+			expected := selectValue(isOngoing && service != "", report.VerdictInconclusive, report.VerdictNoAnomaly)
+			if result.Verdict != expected || strings.Contains(fmt.Sprint(result.Gaps), "pause or an outage") != isOngoing {
+				t.Errorf("is_ongoing=%t service=%q: verdict=%s gaps=%q, expected verdict=%s and a gap only if is_ongoing",
+					isOngoing, service, result.Verdict, result.Gaps, expected)
+			}
+		}
 	}
-	knownbugtest.ExpectFailure(t, "investigation_recurring_stop", err)
 }

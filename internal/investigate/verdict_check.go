@@ -64,7 +64,7 @@ func (a *coverageStage) measureBounds(ctx context.Context) ([]*bounds.Result, er
 	// Few services have a change, and only those need their coverage: late records look like lost ones.
 	var changed []string
 	for _, name := range slices.Sorted(maps.Keys(results)) {
-		if len(results[name].Changes) > 0 {
+		if len(results[name].Changes)+len(results[name].Pauses) > 0 {
 			changed = append(changed, name)
 		}
 	}
@@ -133,11 +133,13 @@ func (a *detectionStage) confirmGrossFailures() {
 // days. Their limits remain.
 func (a *coverageStage) removeRefutedChanges(results []*bounds.Result) {
 	for _, result := range results {
-		result.Changes = slices.DeleteFunc(result.Changes, func(change bounds.Change) bool {
+		isRefuted := func(change bounds.Change) bool {
 			return slices.ContainsFunc(a.refuted, func(symptom detect.Symptom) bool {
 				return symptom.Service == result.Service && a.isSameChange(&symptom, &change)
 			})
-		})
+		}
+		result.Changes = slices.DeleteFunc(result.Changes, isRefuted)
+		result.Pauses = slices.DeleteFunc(result.Pauses, isRefuted)
 	}
 }
 

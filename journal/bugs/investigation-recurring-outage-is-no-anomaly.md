@@ -13,4 +13,7 @@ been down for most of the baseline.
 bad records, and a new log level only removes good ones. Targets that were mostly down are compared with their best time. Most cases give `inconclusive` with
 the figures, not a cause.
 
-**Test.** `TestARecurringOutageInAnyFormIsNotHealthy`, `TestTargetsThatHaveLongBeenDownAreNotHealthy`.
+Requests that stop again are the same data as a worker that pauses. That is a gap, and `inconclusive` only for the `service` of the request, since a fleet always
+has such a worker. A given window is still compared with the worst 5% of its baseline.
+
+**Test.** `TestARecurringOutageInAnyFormIsNotHealthy`, `TestTargetsThatHaveLongBeenDownAreNotHealthy`, `TestARecurringStopIsADoubt`.

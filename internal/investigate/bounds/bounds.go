@@ -120,6 +120,8 @@ type Result struct {
 	IsUntested bool `cbor:"4,keyasint,omitempty"`
 	// ScaleDowns are the changes of series with CanBePlanned, in a service whose requests were measured.
 	ScaleDowns []Change `cbor:"5,keyasint,omitempty"`
+	// Pauses are ongoing stops of the successful requests that are no Change, being brief or like earlier ones.
+	Pauses []Change `cbor:"6,keyasint,omitempty"`
 }
 
 // Options is the question that Measure answers.
@@ -146,6 +148,8 @@ func Measure(options Options, series []Series) (result Result) {
 			result.ScaleDowns = append(result.ScaleDowns, change)
 		} else if change.Z > 0 {
 			result.Changes = append(result.Changes, change)
+		} else if pause := c.findPause(); pause.Z > 0 {
+			result.Pauses = append(result.Pauses, pause)
 		}
 		for kindIndex, kind := range LimitKinds {
 			if all := &result.Limits[kindIndex]; c.IsOfRequests && c.Kind == kind {

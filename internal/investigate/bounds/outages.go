@@ -3,6 +3,7 @@ package bounds
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -22,6 +23,34 @@ func ListLogSeries(rollups *summary.Summary, others []Series) []Series {
 	return []Series{{
 		Kind: detect.ErrorLogs, Signal: model.Logs, Unit: detect.UnitRatio, Samples: shares, CanBeHarmless: true,
 	}}
+}
+
+// findPause returns the end of the current window if a throughput is zero there, unlike most of its baseline. Its Z is
+// zero otherwise.
+func (c *comparison) findPause() Change {
+	if c.Kind != detect.Throughput || !c.IsOngoing {
+		return Change{}
+	}
+	current := c.Timeline.GetCurrent()
+	cells := changepoint.Interval{First: current.End, End: current.End}
+	for cells.First > current.First && c.Samples[cells.First-1].Sum == 0 {
+		cells.First--
+	}
+	for !cells.IsEmpty() && c.Samples[cells.End-1].Weight == 0 {
+		cells.End--
+	}
+	if cells.IsEmpty() || c.Timeline.GetDuration(cells) < max(time.Minute, 2*c.Interval) {
+		return Change{}
+	}
+	usual := c.measureReference(c.Samples, changepoint.Interval{End: current.First}).usual
+	z := math.Sqrt(c.getGrossLevel(usual) * c.sumCells(cells).Weight)
+	if z < changeZ {
+		return Change{}
+	}
+	return Change{
+		Kind: c.Kind, Signal: c.Signal, Name: c.Name, Times: c.Timeline.GetTimes(cells), Unit: c.Unit, Usual: usual,
+		HasBaseline: true, Z: z,
+	}
 }
 
 // hasReplacedSuccesses reports whether the good records of part have grossly fallen, and bad ones have replaced them. A

@@ -49,17 +49,27 @@ func describeGrossChange(service string, change bounds.Change) string {
 		formatClock(change.Times.End), subject, formatQuantity(change.Current, change.Unit), usual)
 }
 
-// addScaleDownNotes states the doubt about a few services that have lost replicas, but go on serving requests.
-func (a *Analysis) addScaleDownNotes() {
+// addUndecidedChanges states a few changes that can be planned. A pause forbids no_anomaly if the request is about its
+// service. In a fleet, some service always pauses.
+func (a *Analysis) addUndecidedChanges() {
 	const maxCount = 5
 	var notes []string
 	for _, result := range a.Bounds {
-		if len(result.ScaleDowns) > 0 && len(notes) < maxCount {
+		if len(result.ScaleDowns) > 0 {
 			notes = append(notes, describeGrossChange(result.Service, result.ScaleDowns[0])+
 				" That can be a scale-down or a fault; a metric of the desired replicas would decide.")
 		}
+		if len(result.Pauses) == 0 || len(result.Changes) > 0 {
+			continue
+		}
+		gap := describeGrossChange(result.Service, result.Pauses[0]) + " That can be a pause or an outage."
+		if result.Service == a.Scope.Root {
+			a.Omissions = append(a.Omissions, gap)
+		} else {
+			notes = append(notes, gap)
+		}
 	}
-	a.Notes = append(a.Notes, notes...)
+	a.Notes = append(a.Notes, notes[:min(len(notes), maxCount)]...)
 }
 
 // addUntestedServices states the services whose records can show no symptom. It forbids no_anomaly if the request is

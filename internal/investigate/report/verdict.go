@@ -47,7 +47,7 @@ func (a *Analysis) BuildResult() (*Result, error) {
 		a.Omissions = slices.Insert(a.Omissions, 0, a.Expiry)
 	}
 	a.addUntestedServices()
-	a.addScaleDownNotes()
+	a.addUndecidedChanges()
 	result := &Result{
 		Snapshot: a.SnapshotID, Service: a.Scope.Root, Current: NewWindow(a.Current), Baseline: NewWindow(a.Baseline),
 		Symptoms: []Symptom{}, Causes: []Cause{}, ScopeServiceCount: len(a.Scope.Services),
