@@ -9,6 +9,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A new pod on a lagging host adds rows to a complete window](complete-window-ignores-lagging-source.md)
 - [Ends that coverage misses or misdates](ends-that-are-missed.md)
 - [A fact about a pod ends its namesake in another namespace](facts-ignore-namespace.md)
+- [A route that displaces the usual requests is a cause](investigation-displacing-route.md)
 - [One limit stands for all containers of a service](investigation-wrong-resource-limit.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [A late source is listed as current after an empty batch](late-source-is-current-after-empty-batch.md)
@@ -43,6 +44,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
 - [Wrong answers of investigations that remain](investigation-open-findings.md)
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
+- [A recurring stop of the requests is no cause](investigation-recurring-stop.md)
 - [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [Lost nodes acknowledge batches after a recovery](lost-nodes-acknowledge-after-recovery.md)
@@ -280,9 +282,11 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The caller of a flapping service was blamed](investigation-flapping-callee.md)
 - [The fault of one process "ended" between its exports](investigation-harm-ends-between-points.md)
 - [Another incident hid ongoing harm](investigation-harm-hidden-by-other-incident.md)
+- [Changes of sampling and of the mix were causes](investigation-harmless-change-is-cause.md)
 - [Faults of the rules for partial losses, single processes and fast failures](investigation-harmless-changes.md)
 - [A harmless hypothesis hid an outage](investigation-harmless-hypothesis-hides-outage.md)
 - [A harmless release was blamed](investigation-harmless-release-blamed.md)
+- [Healthy services with unlike operations were inconclusive](investigation-healthy-mix-is-inconclusive.md)
 - [An inherited fault hid a later one of the service itself](investigation-hidden-second-fault.md)
 - [Requests that hung lost their cause](investigation-hung-requests-lose-cause.md)
 - [A new pod or a harmless release was blamed for the change of a counter](investigation-instance-rates.md)
@@ -315,6 +319,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Symptoms in raw records were searched in the last hour only](investigation-raw-reads-end-after-an-hour.md)
 - [A service was slow after an outage that failed fast](investigation-recovered-service-is-slow.md)
 - [The end of an outage was blamed as traffic](investigation-recovery-is-traffic.md)
+- [A recurring total outage was `no_anomaly` unless it had a 5xx status](investigation-recurring-outage-is-no-anomaly.md)
 - [The relapse of a skipped step was missed](investigation-relapse-of-skipped-step.md)
 - [A baseline that had the fault cleared its release](investigation-release-inside-baseline.md)
 - [A misdated onset blamed or cleared a release](investigation-release-onset-misdated.md)
