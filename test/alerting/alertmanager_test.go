@@ -82,7 +82,7 @@ func startAlertmanager(t *testing.T, webhookURLs []string) string {
 	requireSuccess(t, process.Start())
 	t.Cleanup(process.Kill)
 	waittest.WaitForSuccess(t, waitTimeout, func() error {
-		return sendRequest(t, http.MethodGet, "http://"+address+"/-/ready", nil, nil, nil)
+		return sendRequest(t, http.MethodGet, "http://"+address+"/-/ready", nil, nil)
 	})
 	return "http://" + address
 }

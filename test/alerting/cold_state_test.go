@@ -51,13 +51,13 @@ func TestNewIncidentsAndGroupsNeedNoColdRecord(t *testing.T) {
 	}
 	for _, address := range cluster.ListURLs() { // A node recognizes a new group only once it has read the old ones.
 		waittest.WaitForSuccess(t, waitTimeout, func() error {
-			return sendRequest(t, http.MethodGet, address+"/prometheus/api/v1/rules", nil, nil, nil)
+			return sendRequest(t, http.MethodGet, address+"/prometheus/api/v1/rules", nil, nil)
 		})
 	}
 	isDown.Store(true)
 	for _, address := range cluster.ListURLs() {
 		waittest.WaitForSuccess(t, waitTimeout, func() error {
-			return sendRequest(t, http.MethodDelete, address+"/api/v1/admin/caches", nil, nil, nil)
+			return sendRequest(t, http.MethodDelete, address+"/api/v1/admin/caches", nil, nil)
 		})
 	}
 	putGroups("new", 5)

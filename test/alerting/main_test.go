@@ -55,7 +55,7 @@ func writeSeries(t testing.TB, writeURL string, header http.Header, series []pro
 	body, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
 	requireSuccess(t, err)
 	waittest.WaitForSuccess(t, waitTimeout, func() error {
-		return sendRequest(t, http.MethodPost, writeURL, header, snappy.Encode(nil, body), nil)
+		return sendRequest(t, http.MethodPost, writeURL, header, snappy.Encode(nil, body))
 	})
 }
 
@@ -72,8 +72,8 @@ func writeRecording(t *testing.T, cluster *devcluster.Cluster, store *client.Cli
 	})
 }
 
-// sendRequest decodes the JSON response into result, unless that is nil.
-func sendRequest(t testing.TB, method, address string, header http.Header, body []byte, result any) error {
+// sendRequest returns an error unless the response has a status of success.
+func sendRequest(t testing.TB, method, address string, header http.Header, body []byte) error {
 	request, err := http.NewRequestWithContext(t.Context(), method, address, bytes.NewReader(body))
 	requireSuccess(t, err)
 	maps.Copy(request.Header, header)
@@ -85,10 +85,7 @@ func sendRequest(t testing.TB, method, address string, header http.Header, body 
 	if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode/100 != 2 {
 		return fmt.Errorf("status=%d, body=%s, error=%w", response.StatusCode, body, err)
 	}
-	if result == nil {
-		return nil
-	}
-	return json.Unmarshal(body, result)
+	return nil
 }
 
 // runQuery decodes the result of an instant query into result, and requires that no stored samples conflict.
