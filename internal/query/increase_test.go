@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/querytest"
+	"github.com/epochstore/epochstore/internal/query/scan/scantest"
 )
 
 func TestIncreaseSpansResetsAndInterleavedBlocks(t *testing.T) {
@@ -36,5 +37,27 @@ func TestIncreaseSpansResetsAndInterleavedBlocks(t *testing.T) {
 	}
 	if _, err := executeAt(catalog.Epoch{ClusterVersion: model.Version050}); !model.HasCode(err, model.CodeInvalidArgument) {
 		t.Errorf("err=%v, expected a refusal before the upgrade is finalized", err)
+	}
+}
+
+// A repeated aggregate of a part that its range divides is answered from an index.
+func TestRepeatedIncreaseOfAPartKeepsItsValue(t *testing.T) {
+	var rows []blocktest.Row
+	for index := range 100 {
+		rows = append(rows, blocktest.Row{"time": index + 1, "name": "requests", "value": 10 * index})
+	}
+	store := scantest.NewStore(nil)
+	if err := store.AddPart(false, blocktest.Build("a", model.Metrics, rows...)); err != nil {
+		t.Fatal(err)
+	}
+	engine := querytest.NewStoreEngine(store)
+	for end := 50; end < 55; end++ {
+		result, err := engine.Execute(t.Context(), catalog.Snapshot{Tenant: "a", Epoch: scantest.Epoch}, query.Request{
+			Signal: model.Metrics, End: model.Time(end), GroupBy: []string{"name"},
+			Aggregates: []query.Aggregate{{Op: query.OpIncrease, Field: "value"}},
+		})
+		if expected := float64(10 * (end - 2)); err != nil || len(result.Rows) != 1 || result.Rows[0].Values[0] != expected {
+			t.Errorf("end=%d has result=%+v and err=%v, expected an increase of %g", end, result, err, expected)
+		}
 	}
 }

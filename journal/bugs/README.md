@@ -521,6 +521,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
 - [A repeated change was stored again](repeated-change-is-stored-again.md)
 - [A repeated erasure was complete while notes had the value](repeated-erasure-leaves-value-in-notes.md)
+- [A repeated `increase` query changes under a pin](repeated-increase-changes-under-a-pin.md)
 - [A replaced agent waits for a batch that its predecessor acknowledged](replaced-agent-awaits-acknowledged-batch.md)
 - [A replaced exporter left the pods that it described unaccounted](replaced-exporter-leaves-origins-unaccounted.md)
 - [Replaced origins were reported as forgotten](replaced-origins-are-reported-as-forgotten.md)

@@ -18,6 +18,11 @@ type counterPoint struct {
 // counterPoints is the state of OpIncrease. It has every point, since partial results can interleave in time.
 type counterPoints []counterPoint
 
+// NeedsEachPoint reports whether a measure depends on the time of each input, which a GroupIndex does not supply.
+func (a *Aggregation) NeedsEachPoint() bool {
+	return slices.ContainsFunc(a.measures, func(measure compiledMeasure) bool { return measure.Op == OpIncrease })
+}
+
 // addPoints adds values, other than NaN. The time of values[index] is times[rows[positions[index]]].
 func (c *counterPoints) addPoints(kind byte, values, times []int64, rows, positions []uint32) {
 	for index, position := range positions {

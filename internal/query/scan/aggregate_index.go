@@ -40,7 +40,8 @@ func (w *worker) listAggregateChunks(ctx context.Context) (selectedChunks []chun
 		chunks = chunks[len(whole.batch):]
 		members := whole.batch
 		if whole.memtable == nil && !whole.isInOneRange(w.Ranges) && whole.indexRowLimit <= rowLimit &&
-			kernel.CanIndex(maxBatchRows, whole.times) && w.recordRequest(w.getAggregateKey(&whole)) {
+			!w.program.Aggregation.NeedsEachPoint() && kernel.CanIndex(maxBatchRows, whole.times) &&
+			w.recordRequest(w.getAggregateKey(&whole)) {
 			if w.program.Aggregation.IsWildcard() {
 				whole.indexRowLimit = min(maxWildcardExpansion*whole.indexRowLimit, rowLimit)
 			}
