@@ -1,56 +1,76 @@
-# Status of 0.5.0
+# Status of the work on 0.6.0
 
-**The main job's target is missed.** At the full load, 200 investigations with their own windows have a p99 of 3 to 5 s, against a target of 1 s. That is no faster than 0.4.0 on the same
-24 machines, and the medians and cold rounds are slower. 30 of 2,000 answers were wrong, against 116. Each release ran once. No independent check found a loss, a duplicate or a changed pinned read.
+0.6.0 changes only correctness, and is not finished. **No issue is resolved.** [Known issues](../docs/known-issues.md) has the open bugs, and [the index](bugs/README.md) has a file for each bug.
+The main job's latency target [is still missed](faults-at-full-load.md).
 
-| Issue | State | Missing |
+| Issue | Done | Missing |
 |---|---|---|
-| G | Open | Two entries of its point 3: identical bytes across CPU architectures are untested, and a merge can exceed a memory budget below 6 GiB. |
-| H | Done | `moved_origin_is_reported_as_untracked`. The 65 of 65 at 4,000 services was not measured again on the final engine. |
-| I | Done | The scrub's limit was seen only roughly on three nodes: a 122 MB bucket served 49 MB in 80 s at 64 KiB/s, other traffic included, and 287 MB at 20 MiB/s. |
-| J | Open | Large healthy fleets get a cause in 6 of 80 (target 2%), and are `inconclusive` in 37. Three vetoes remain, the engine has 34,000 lines, and the weights were not refitted after [the last fixes](missed-faults.md). |
-| K | Open | [The table is missed](faults-at-full-load.md). With a zone cut off, 76% of the investigations fail, and senders fall 185 s behind. |
-| L | Open | It depends on J's gates. The held-out triggers have 152 of 176, which is optimistic: five families were replaced after a run with 74%. The live fleet last ran at 20c908aa. |
-| M | Open | Every full-load row; `own` takes 0.3 to 0.5 of 0.4.0's CPU (target 0.12); `bench aggregations`. Not built: one explanation per incident, most evidence from rollups, owners that return only exceptions. |
-| N | Open | [Ingest CPU](encode-once.md) (0.9 to 1.1 of 0.4.0, against 0.65), [bytes read](divided-blocks.md), the unlisted warm cache, idle traffic, and the run at 3x. The [lookup index](lookup-index.md) adds up to 15% to logs. |
-| O | Done | 4,000 rules take 1.4 to 1.5 cores. The reference for kube-prometheus was Prometheus's libraries. `== 0` and `a > b` pass no threshold, and rules ignore a signal's expiry. `compare` was not timed again. No independent tester is known to have tried MCP, or the last fixes for late data. |
-| P | Open | All five points are built, but point 1 has the leaks below. The independent tester did not try certificate reloads, the bucket's encryption, the chart or the example configurations. Not run: Promtail, Alloy, Grafana's sign-in, AWS, [a container engine or kubelet](kubernetes.md). Most of its costs were measured on a busy machine. |
-| Q | Open | Only [2 of 24 weakened promises](weakened-promises.md) hold again. The checker lacks sign-in, audit and retention. The ingest and peer figures of `performance.md` are of 0.3.0. Some false statements below have no test. |
+| R | Points 1 to 5 | Point 6: several losses beside old disks and fenced nodes are narrowed, not removed. |
+| S | Most of points 1 to 5 | The leaks below. |
+| T | Points 1 and 4 | Points 2 and 3. The model test covers only the ends of streams. |
+| U | Most of points 1 to 6 | Point 7. The weights were not refitted. The wrong answers below. |
+| V | Most of points 1 to 5 | The wrong reads in the README. Alerts ignore a signal's expiry. |
+| W | Part | `investigations_collapse_around_zone_outage` still fails. `restart_of_all_nodes_under_load` was not run, and has no test. |
+| X | The failing test: usage counted the next epoch | The original `TestReportsArePagedAndSearched`, five-voter forms of five fault tests, more packages under the race detector, the promises' workload in CI, and the contradictions in the manual. |
 
-The whole lease, the roll from the real 0.4.0 and back, and all fixtures pass. The manual has 23,500 words. Manifest files ran under faults only with shortened delays.
+Also missing: the rest of the reported UI bugs and of the bugs known at 0.5.0, and a data fixture of 0.6.0, which waits for the final formats. The one new cluster version is `Version060`. The rolls from the real
+0.5.0 and 0.4.0 and back have tests, and all five fixtures open.
 
-The one-machine cost of investigations has three alternating runs against 0.4.0. The gains of [single steps](investigation-round-trips.md) have none.
+The fixes needed three additions: the aggregate `increase`, the field `sampling_weight` and `admin start-empty`. P97, P99, P146, P147, P151, P165 and P167 were amended.
 
-## Open bugs
+## Worst open bugs
 
-[Known issues](../docs/known-issues.md) has them. The worst:
+1. Losses beside old disks, reverted VMs, and lost nodes that run on after a recovery.
+2. An erasure ends `complete` while a label that `label_replace` has copied keeps the value (`renamed_label_keeps_erased_value`).
+3. Resends double rows in `accepted_loss_returns_after_resend` and `masked_service_hides_resent_rows`.
+4. Wrong coverage: `complete_window_ignores_lagging_source` and `overlapping_session_hides_stall`.
+5. False `no_anomaly`: a partial loss that only metrics show, a fault of one host in its first 2 minutes, and a stop that has recurred.
+6. Regressions of this release: `replica_margins_exceed_query_memory`, `investigation_displacing_route`, [503 for a retry of cold rows](bugs/retry-of-cold-rows-needs-the-bucket.md), and a wrong location
+   for `families/sudden_loss/7001`. Investigations of a healthy fleet [cost more](#cost), and gave one false cause in 1,200 there.
+7. Investigations collapse while ingest saturates the nodes that a zone outage leaves.
 
-1. False `no_anomaly`: a fault of one host in its first 2 minutes, a partial loss of requests that only metrics show, and a release that drops its calls.
-2. In the one-machine benchmark with 4,000 sparse services, 41 to 47 of 200 answers are wrong, as in 0.4.0.
-3. With a zone cut off at the full load, one answer of 1,008 named a false cause. It is undiagnosed, and has no test.
-4. An erasure can end `complete` while a report keeps a truncated value, or an attribute's value without its key. Earlier versions of rule files are not searched, which has no test.
-5. An agent that has never seen a redaction rule spools unmasked values until their delivery.
-6. Delays without a test: 503 for young snapshots after two disks are lost (that fault run timed out without a verdict), 429 for up to 97 s at saturation, and 82 availability violations at a load average of 330.
-7. `admin compact` takes 17 s instead of 5 with 20,000 services. One large named sender stores 20% less than in 0.4.0.
+## Independent testing
+
+Seven model testers ran: three on 0.5.0, who found about 20 new bugs, and four on the fixes, who found about 32. About 15 of those were regressions. Most are fixed, and the others are known issues.
+
+**No independent tester has tried** the fixes for those four testers' finds (resends, masking, redundancy, alerts, verdicts, coverage and PromQL), or the work on overload, change events and the figures of reports.
+Start there.
 
 ## Reproductions
 
-At d7ff94ae, 183 of 189 passed unchanged. The only later product change is 5a65069e.
+At 7c37d829, 87 of the 94 listed scripts that were run passed. On a slightly earlier build, 184 of the 186 older ones did. The machine was busy.
 
 | Script | Result |
 |---|---|
-| `reboot_during_drain_loses_fault_tolerance`, `held_epoch_is_not_stated`, `one_shard_outage_blocks_other_tenants`, `shard_outage_completes_idle_origins` | They presume three voters. They fail unchanged, and pass with `cluster.shard_voters: 3`. |
-| `shutdown_with_stalled_disk` | The frozen data disk fails, as K permits. |
-| `agent_spool_disk_faults` | It failed, and passes at 5a65069e. |
+| `complete_window_ignores_lagging_source`, `investigation_wrong_resource_limit`, `report_dates_onset_by_cell` | Open bugs. |
+| `history_check`, `history_zone_check` | Both had [changed pinned reads](bugs/repeated-increase-changes-under-a-pin.md). With the fix, `history_check` passes. `history_zone_check` still fails, with three 503s for retries of cold rows. |
+| `public_reports_0_5_0`, `restore_drops_repeated_log_line` | One case each fails (UserInfo, and batches with IDs). The review of the reports does not require either. |
+| `merge_of_large_records_exceeds_memory` | No verdict: it was stopped after 700 s. Undiagnosed. |
+| `reboot_during_drain_loses_fault_tolerance` | No verdict: its network setup failed after the first case. |
 
-Eleven scripts of `promises/` and both of `inputs/` pass at 5a65069e: `unwitnessed_rollback` with three voters, and `large_reads` with tier ages that 0.4.0 needs too. `upgrade` exits with 1 for the
-documented 410s. `wrong_clock` was not run. `score_fleet` gives 96 of 96.
+`score_fleet` gives 96 of 96. Of the 2,214 model-labelled accuracy cases, 1,286 are right (1,285 in 0.5.0) and 51 are `inconclusive` (42).
+
+## Cost
+
+**On a healthy fleet, investigations take 2.3 to 2.8 times the CPU of 0.5.0.** No profile was taken. Measurements in one process had shown only 6 to 10%.
+
+The method is `bench investigations --seed 6113 --window 5m --baseline-ages 504h` with 480 services on five nodes of 3 GiB and 16 cores. Three runs alternate with a33b9ddc, and a round has 200 requests.
+Each cell has the median of 0.5.0 and then that of the candidate.
+
+| Fleet and candidate | Case | p99, ms | CPU-s | Wrong answers of 600 |
+|---|---|---|---|---|
+| Healthy, fda93a3f | `first` | 324, 552 | 3.3, 7.5 | 0, 2 |
+| | `own` | 174, 380 | 2.1, 5.8 | 0, 0 |
+| Twelve incidents, 022d6daa | `first` | 2,880, 3,040 | 42.8, 45.6 | 18, 14 |
+| | `own` | 2,032, 2,400 | 30.1, 35.5 | 34, 10 |
+
+With incidents, the medians lie inside the range of 0.5.0's runs, and one run has 40 of its 52 wrong answers, so no gain is shown. The two wrong answers on the healthy fleet are an `inconclusive` and
+a false cause ("invoice-7 is slow"); neither was reproduced. `bench ingest` and a fleet of 4,000 services were not measured, and `docs/performance.md` has no figures of 0.6.0.
 
 ## Tests
 
-- Five fault tests run only with three voters. [Changed tests](loosened-tests.md) were reviewed, except that `TestReportsArePagedAndSearched` now allows the report of a retried request, and
-  `TestAgentMasksBeforeItsSpool` no longer expects 503 from an agent that has never seen a rule.
-- The checker's limit for an erasure was raised to 30 minutes after two took over 17, and is 15 again. The final runs took 9 to 10.
-- Many tests of the new features were not seen to fail.
+- Less strict than before: the harmless case of `thresholds_test.go` is now `inconclusive`, a digest's minimum is 500 instead of 600, and the expectations for `user.name=asha rao` and the detection limits changed.
+- Changed without an independent review: four tests of `internal/tier/mover`, `cold_state_test.go`, `TestLogsThatKeepTheirRateCastDoubtOnLostSpans` and `TestNewStreamIsDistinctBeforeTheOtherIsDue`.
+- Several small known issues, and the delays during faults, have no expected-failure test.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.
-- The engine's tests use one time of day. A sweep over the day found one false `no_anomaly` at 27 of 63 times, which is fixed, but [by one more threshold and without a generated family](missed-faults.md#a-loss-after-a-long-silence). Other cases were not swept.
+- The engine's tests use one time of day.

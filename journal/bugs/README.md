@@ -23,6 +23,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The margins of redundant servers make large instant queries fail](replica-margins-exceed-query-memory.md)
 - [Old events have the time of their cell](report-dates-onset-by-cell.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
+- [A retry of cold rows needs the bucket](retry-of-cold-rows-needs-the-bucket.md)
 - [Rule groups that record one metric name wait for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
