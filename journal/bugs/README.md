@@ -245,6 +245,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The status and `/ready` reported health while reads failed](health-reported-while-reads-fail.md)
 - [Service lists of heartbeats exhausted all replicas](heartbeat-services-exceed-memory-budget.md)
 - [Listings did not state a held epoch](held-epoch-is-not-stated.md)
+- [The fault suite dated a batch after its concurrent copy](history-dates-batch-after-its-copy.md)
 - [Cached evidence crossed finalize-upgrade](history-evidence-cache-crosses-finalize.md)
 - [The upgrade silenced the targets of a named Prometheus](history-upgrade-silences-prometheus.md)
 - [A retry doubled after a removed host rule and a restore into another shard count](host-rule-and-restore-double-retry.md)

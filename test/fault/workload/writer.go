@@ -80,24 +80,23 @@ func (w *writer) sendNextBatch(ctx context.Context) bool {
 		watermark = w.watermarks[len(w.watermarks)-1].Add(time.Millisecond)
 	}
 	w.watermarks = append(w.watermarks, watermark)
-	sequence := uint64(len(w.watermarks))
+	// start precedes both copies, because either can be the one that the cluster stores.
+	sequence, start := uint64(len(w.watermarks)), w.workload.recorder.GetElapsed()
 	if w.random.IntN(raceInterval) == 0 {
 		batch, _ := w.createBatch(sequence)
 		w.workload.tasks.Go(func() {
-			start := w.workload.recorder.GetElapsed()
 			if _, err := w.workload.clients.Load().cluster.SendBatch(ctx, batch); err != nil {
 				w.workload.recordFailure(start,
 					fmt.Sprintf("send a concurrent copy of stream=%s sequence=%d", w.stream, sequence), err)
 			}
 		})
 	}
-	return w.sendBatch(ctx, sequence, false) &&
-		(w.random.IntN(repeatInterval) > 0 || w.sendBatch(ctx, 1+w.random.Uint64N(sequence), true))
+	return w.sendBatch(ctx, start, sequence, false) && (w.random.IntN(repeatInterval) > 0 ||
+		w.sendBatch(ctx, w.workload.recorder.GetElapsed(), 1+w.random.Uint64N(sequence), true))
 }
 
-func (w *writer) sendBatch(ctx context.Context, sequence uint64, isRepeat bool) bool {
+func (w *writer) sendBatch(ctx context.Context, start time.Duration, sequence uint64, isRepeat bool) bool {
 	batch, totals := w.createBatch(sequence)
-	start := w.workload.recorder.GetElapsed()
 	acknowledgement, err := w.workload.clients.Load().cluster.SendBatch(ctx, batch)
 	w.workload.recorder.Record(history.Event{Start: start, Send: &history.Send{
 		Stream: w.stream, Totals: totals, WatermarkNanos: batch.Watermark.UnixNano(), IsRepeat: isRepeat,
