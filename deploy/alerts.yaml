@@ -71,14 +71,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} receives no new epochs."
-          description: "Bring back two of the three catalog replicas, or repair the network."
+          description: "Bring back a majority of the catalog's voters, or repair the network."
       - alert: EpochstoreShardStale
         expr: min(epochstore_oldest_shard_report_age_seconds) > 10
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "A shard has not reported for {{ $value | humanizeDuration }}."
-          description: "Bring back two of its voters, which epochstore admin status --json lists."
+          description: "Bring back a majority of its voters, which epochstore admin status --json lists."
       - alert: EpochstoreIngestRefused
         expr: sum by (code) (rate(epochstore_ingest_refusals_total[5m])) > 0.01 * scalar(sum(rate(epochstore_ingest_batches_total[5m])) or vector(0))
         for: 5m
@@ -112,7 +112,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found a damaged part file."
-          description: "The copy is repaired from the other. Replace the disk if this recurs."
+          description: "The copy is repaired from another file or the object. Replace the disk if this recurs."
       - alert: EpochstoreDamagedObjects
         expr: epochstore_damaged_objects > 0 or increase(epochstore_tier_damaged_objects_total[1h]) > 0
         labels: {severity: critical}
