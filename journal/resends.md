@@ -57,7 +57,7 @@ rules and limits, backups and restores against a shard and the real search. Afte
 
 ## Cost
 
-A retry of rows with only an object reads their blocks, and gets 503 while the bucket is down. The retry of a resend that stored only some rows forces a flush.
+A retry of rows with only an object reads their blocks, and [waits up to 2 s](bugs/retry-of-cold-rows-needs-the-bucket.md) for a bucket that is down. The retry of a resend that stored only some rows forces a flush.
 New batches pay nothing, except within the times of a lost index or a restore.
 
 ## Limits

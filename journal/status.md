@@ -25,7 +25,7 @@ The fixes needed three additions: the aggregate `increase`, the field `sampling_
 3. Resends double rows in `accepted_loss_returns_after_resend` and `masked_service_hides_resent_rows`.
 4. Wrong coverage: `complete_window_ignores_lagging_source` and `overlapping_session_hides_stall`.
 5. False `no_anomaly`: a partial loss that only metrics show, a fault of one host in its first 2 minutes, and a stop that has recurred.
-6. Regressions of this release: `replica_margins_exceed_query_memory`, `investigation_displacing_route`, [503 for a retry of cold rows](bugs/retry-of-cold-rows-needs-the-bucket.md), and a wrong location
+6. Regressions of this release: `replica_margins_exceed_query_memory`, `investigation_displacing_route`, and a wrong location
    for `families/sudden_loss/7001`. Investigations of a healthy fleet [cost more](#cost), and gave one false cause in 1,200 there.
 7. Investigations collapse while ingest saturates the nodes that a zone outage leaves.
 

@@ -81,8 +81,8 @@ type RowQuery struct {
 	IsRestored bool
 	// AcceptsPartialGroups also returns the rows of a group that is not stored whole. See rowGroup.
 	AcceptsPartialGroups bool
-	// ChecksOnlyDamage returns all rows unless a part that can have them is damaged or lost. A row that an earlier
-	// release or a mask has changed beyond recognition then still counts as stored.
+	// ChecksOnlyDamage returns all rows unless a part that can have them is known to be damaged or lost. A row that
+	// an earlier release or a mask has changed beyond recognition then still counts as stored.
 	ChecksOnlyDamage bool
 	// AddUnverifiedRows, if set, gets the number of returned rows whose stored row can also be that of another series.
 	AddUnverifiedRows func(rowCount int)
@@ -113,7 +113,6 @@ func (s *Store) FindStoredRows(ctx context.Context, rows *block.Block, query Row
 	}
 	search := newRowSearch(rows, query)
 	if query.ChecksOnlyDamage {
-		// The search tells damage from an object that is not visible yet.
 		switch err := s.verifyObjects(ctx, search); {
 		case err == nil:
 			clear(search.missingCount)

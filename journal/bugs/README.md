@@ -23,7 +23,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The margins of redundant servers make large instant queries fail](replica-margins-exceed-query-memory.md)
 - [Old events have the time of their cell](report-dates-onset-by-cell.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
-- [A retry of cold rows needs the bucket](retry-of-cold-rows-needs-the-bucket.md)
 - [Rule groups that record one metric name wait for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
@@ -564,6 +563,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [After a raise of the retention, resends were dropped or stored twice](retry-after-longer-retention.md)
 - [A retry after a restore was stored twice](retry-after-restore-is-stored-twice.md)
 - [A retry hid the rejections of its first attempt](retry-hides-rejected-records.md)
+- [A retry of cold rows needed the bucket](retry-of-cold-rows-needs-the-bucket.md)
 - [The retry of an oversized batch got 413 although it was stored](retry-of-oversized-batch-is-refused.md)
 - [A retry of restored, archived rows was stored again](retry-of-restored-archived-rows-doubles.md)
 - [The retry of a spread batch was acknowledged before its report](retry-of-spread-batch-skips-report.md)

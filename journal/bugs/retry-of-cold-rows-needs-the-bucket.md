@@ -1,11 +1,18 @@
-# A retry of cold rows needs the bucket
+# A retry of cold rows needed the bucket
 
-Status: open
+Status: fixed
 
-Found by the history checker: up to three availability violations in a run of `history_check` or `history_zone_check`. It is a regression. A retry of a batch whose rows have only a cold object gets 503 while the
-bucket is unreachable or answers a stale 404. 0.5.0 answered `duplicate`. For a stale 404, the message wrongly calls the object missing or damaged.
+**Found by** the history checker, as a regression against 0.5.0.
 
-**Cause.** To store a resend of lost rows, `FindStoredRows` with `ChecksOnlyDamage` verifies the objects that can hold the batch, and `addStoredRows` makes each failure retryable.
+**Symptom.** A retry of a batch whose rows have only a cold object got 503 while the bucket was unreachable or answered a stale 404.
 
-**Not fixed.** Answering `duplicate` without the bucket would acknowledge a resend whose object is missing, which is the loss that the check prevents. A fix could answer `duplicate` if the catalog has no
-finding for the part and the first attempt is recent. There is no Go test yet.
+**Cause.** `FindStoredRows` with `ChecksOnlyDamage` verifies the objects that can hold the batch, and took each failure for possible damage.
+
+**Fix.** Only evidence of damage contradicts the batch index: a stated loss, a corrupt block, or a 404 that lasts. A bucket that fails or exceeds a timeout is none, so the retry is a
+`duplicate`, unless the node has already missed that object for `retry_timeout`. After a 404 the request repeats the lookup for up to 15 s.
+
+**Rejected.** Ignoring a 404 for `retry_timeout` would answer `duplicate` to the first resends after a real loss, and their senders would drop them.
+
+**Cost.** A retry waits 2 s in an outage, and up to 15 s beside a missing object. A loss that nothing has noticed before an outage gives `duplicate` during it, as in 0.5.0.
+
+**Test.** `TestRetryOfColdRowsNeedsTheBucketOnlyAfterAKnownLoss` and `TestRetryOfColdRowsOutlastsAStaleNotFound`. Both failed without the fix.

@@ -45,7 +45,7 @@ type Bucket struct {
 	uploadRetryTime atomic.Pointer[time.Time]
 	slowUntil       atomic.Pointer[time.Time]
 	objectsToVerify chan *catalog.Part
-	missingObjects  sync.Map // By CopyID, the time.Time at which lookUpObject has first missed an object.
+	missingObjects  sync.Map // By CopyID, the time.Time at which a lookup has first missed an object.
 	lostObjects     sync.Map // The CopyIDs of the objects that are known to be lost.
 }
 

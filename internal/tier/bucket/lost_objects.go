@@ -34,6 +34,23 @@ func (b *Bucket) IsKnownLost(entry *catalog.Part) bool {
 	return isLost
 }
 
+// CheckObject reports whether one lookup finds the object of a cold part with its size.
+func (b *Bucket) CheckObject(ctx context.Context, entry *catalog.Part) (exists bool, err error) {
+	id := GetObjectID(entry)
+	if exists, err = b.Client.HasObject(ctx, GetObjectKey(id), entry.SizeBytes); exists {
+		b.missingObjects.Delete(id)
+	} else if err == nil {
+		b.missingObjects.LoadOrStore(id, time.Now())
+	}
+	return exists, err
+}
+
+// IsKnownMissing reports whether IsKnownLost, or this node has missed the object of entry for the retry timeout.
+func (b *Bucket) IsKnownMissing(entry *catalog.Part) bool {
+	firstTime, isMissing := b.missingObjects.Load(GetObjectID(entry))
+	return b.IsKnownLost(entry) || isMissing && time.Since(firstTime.(time.Time)) >= b.Client.GetRetryTimeout()
+}
+
 // RemoveLostParts returns the parts whose object is not lost. A call after a failure continues its work.
 func (b *Bucket) RemoveLostParts(
 	ctx context.Context, parts []*catalog.Part, maxWait time.Duration,
