@@ -69,7 +69,10 @@ func (r reader) findSymptoms(
 		GetMetricTraffic: getMetricTraffic,
 	}
 	findings := detect.FindSymptoms(input)
-	if findings.HasNewSeries = len(metrics.ListNewSeries(timeline, rollups.HealthMetrics)) > 0; findings.HasNewSeries {
+	limitState := metrics.FindLimitState(timeline, rollups.HealthMetrics)
+	findings.HasMixedLimits, findings.HasSuspectLimits = limitState >= metrics.LimitsDiffer, limitState == metrics.LimitsSuspect
+	findings.HasNewSeries = len(metrics.ListNewSeries(timeline, rollups.HealthMetrics)) > 0
+	if findings.HasNewSeries || findings.HasSuspectLimits {
 		findings.Score = max(findings.Score, detect.MinSuspectScore)
 	}
 	for _, name := range metrics.ListPeers(rollups.HealthMetrics) {
@@ -114,13 +117,16 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]findin
 			return nil, err
 		}
 		for _, findings := range examinedFindings {
-			if len(findings.Folded) > 0 || findings.HasNewSeries {
+			if len(findings.Folded) > 0 || findings.HasNewSeries || findings.HasMixedLimits || hasResourceAtLimit(findings) {
 				rollups, err := r.readUnfolded(ctx, task.buildRequest(tables), timeline, findings)
 				if err != nil {
 					return nil, err
 				}
 				firstPoints, err := r.addFirstPoints(ctx, timeline, rollups)
 				if err != nil {
+					return nil, err
+				}
+				if err := r.pairLimits(ctx, timeline, rollups, findings); err != nil {
 					return nil, err
 				}
 				findings = examineService(rollups)

@@ -20,7 +20,7 @@ func (r reader) addFirstPoints(
 			Service: rollups.Service, Name: series.Name, Measure: detect.MeasureRate, IntervalNanos: summary.LookbackNanos,
 		}
 		for _, label := range series.Labels {
-			symptom.Labels = append(symptom.Labels, detect.Label(label))
+			symptom.Labels = append(symptom.Labels, detect.Label{Key: label.Key, Value: label.Value})
 		}
 		window := report.MetricQuery{Symptom: symptom, Times: timeline.Cells[series.Cell]}
 		rows, err := r.queryOwner(ctx, rollups.Service, window.BuildInstanceRequest())

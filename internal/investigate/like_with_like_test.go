@@ -7,7 +7,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -190,41 +189,5 @@ func TestTheBacklogOfOneTopicIsFound(t *testing.T) {
 		if checkCauses(t, result, expected); expected != "" && !strings.Contains(result.Summary, "to 240000 ms") {
 			t.Errorf("summary=%q, expected the delay of the topic", result.Summary)
 		}
-	}
-}
-
-// newContainers returns the memory of a server and its sidecar. Each has a use and a limit before and after -600 s.
-func newContainers(server, sidecar [4]float64) *testTelemetry {
-	data := newTelemetry()
-	for container, megabytes := range [...][4]float64{server, sidecar} {
-		for index := range 3 {
-			for seconds := -3600.0; seconds < 0; seconds += 15 {
-				for offset, name := range []string{"container_memory_working_set_bytes",
-					"container_spec_memory_limit_bytes"} {
-					data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds, blocktest.Row{
-						"name": name, "attr.container": []string{"server", "proxy"}[container],
-						"value": 1e6 * megabytes[2*offset+selectValue(seconds > -600, 1, 0)] * (1 +
-							0.005*float64(1-offset)*data.Float64()),
-					})
-				}
-			}
-		}
-	}
-	return data
-}
-
-func TestKnownBugOneLimitStandsForAllContainers(t *testing.T) {
-	t.Parallel()
-	const fullCause = "payments resource map[]"
-	analyze := func(server, sidecar [4]float64) *report.Result {
-		return newContainers(server, sidecar).analyze(t, Request{})
-	}
-	checkCauses(t, analyze([4]float64{40, 40, 250, 250}, [4]float64{50, 245, 250, 250}), fullCause)
-	for expected, containers := range map[string][2][4]float64{
-		"":        {{600, 690, 0, 0}, {50, 50, 250, 250}},
-		fullCause: {{600, 600, 4000, 4000}, {50, 245, 250, 250}},
-	} {
-		knownbugtest.ExpectFailure(t, "investigation_wrong_resource_limit",
-			compareCauses(analyze(containers[0], containers[1]), expected))
 	}
 }

@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -65,8 +66,9 @@ func (l *instanceLevels) getHost() string {
 	return string(resource.GetIdentity().Host)
 }
 
-// readInstanceLevels returns the instances that have points of symptom, in a fixed order.
+// readInstanceLevels returns the instances that have points of symptom, or of its lowered limit, in a fixed order.
 func (a *contrastStage) readInstanceLevels(ctx context.Context, symptom *detect.Symptom) ([]*instanceLevels, error) {
+	symptom = cmp.Or(symptom.GetLimitSymptom(), symptom)
 	var fields []string
 	for _, key := range semconv.PlacementKeys {
 		fields = append(fields, "resource."+key)

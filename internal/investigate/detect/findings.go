@@ -62,6 +62,9 @@ type Findings struct {
 	Folded map[summary.Tables]FoldedTable `cbor:"-"`
 	// HasNewSeries means that the rows have first values of counters that the rollups lack.
 	HasNewSeries bool `cbor:"70,keyasint,omitempty"`
+	// HasMixedLimits means that the containers or hosts have different limits, and only the rows show whose use is near its
+	// own. HasSuspectLimits means that the use has also risen, or a limit has fallen.
+	HasMixedLimits, HasSuspectLimits bool `cbor:"-"`
 	// IsFolded means that a current operation, error template or host is only part of an overflow series.
 	IsFolded     bool          `cbor:"33,keyasint,omitempty"`
 	SuspectPeers []SuspectPeer `cbor:"34,keyasint,omitempty"`

@@ -15,7 +15,7 @@ func (f *Findings) ReduceToScreening() *Findings {
 		HasCalls: f.HasCalls, OverflowMetrics: f.OverflowMetrics, IsConsumer: f.IsConsumer,
 		SuspectPeers: f.SuspectPeers, UnusableCounter: f.UnusableCounter,
 	}
-	if f.HasNewSeries {
+	if f.HasNewSeries || f.HasSuspectLimits {
 		screening.MinScore = MinSuspectScore
 	}
 	for _, folded := range f.Folded {

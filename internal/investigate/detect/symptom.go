@@ -75,6 +75,8 @@ type Symptom struct {
 	// Resource is set if the metric measures one. Limit is its limit in Unit, or 0 if that is unknown.
 	Resource semconv.ResourceKind `cbor:"35,keyasint,omitzero"`
 	Limit    float64              `cbor:"36,keyasint,omitzero"`
+	// LoweredLimit is set if the share of Limit has risen mostly because that has fallen.
+	LoweredLimit *LimitMetric `cbor:"82,keyasint,omitzero"`
 	// Unit is "ratio" for a share, "ms", "1/s", or the unit of a metric.
 	Unit string `cbor:"37,keyasint,omitzero"`
 	// Severity, in [0, 1], compares degradation across kinds and services. See ComputeSeverity.
@@ -175,8 +177,33 @@ type FirstPoint struct {
 	Sum   float64 `cbor:"4,keyasint"`
 }
 
-// Label is an attribute of a metric point.
-type Label struct{ Key, Value string }
+// Label is an attribute of a metric point, or of its resource.
+type Label struct {
+	Key, Value   string
+	IsOfResource bool `cbor:",omitzero"`
+}
+
+// LimitMetric selects the series that state the limit of a resource.
+type LimitMetric struct {
+	Name   string  `cbor:"1,keyasint"`
+	Unit   string  `cbor:"2,keyasint,omitzero"`
+	Labels []Label `cbor:"3,keyasint,omitzero"`
+	// Baseline and Current are the least limits.
+	Baseline float64 `cbor:"4,keyasint"`
+	Current  float64 `cbor:"5,keyasint"`
+}
+
+// GetLimitSymptom returns the shift of s in the series of its LoweredLimit, or nil if it has none.
+func (s *Symptom) GetLimitSymptom() *Symptom {
+	if s.LoweredLimit == nil {
+		return nil
+	}
+	limit := *s
+	limit.Name, limit.Unit, limit.Labels = s.LoweredLimit.Name, s.LoweredLimit.Unit, s.LoweredLimit.Labels
+	limit.Baseline, limit.Current = s.LoweredLimit.Baseline, s.LoweredLimit.Current
+	limit.Measure, limit.IsOfBusiestInstance, limit.LoweredLimit = MeasureMin, false, nil
+	return &limit
+}
 
 // Measure is the function of a metric's points that a Symptom reports. It selects the evidence query.
 type Measure uint8

@@ -65,6 +65,9 @@ func PlanCause(scope *localize.Scope, diagnosis *attribution.Diagnosis, options 
 	if diagnosis.Outcome != nil {
 		p.fault = append(p.fault, p.planSegments(diagnosis.Outcome)...)
 	}
+	if limit := cmp.Or(diagnosis.Mechanism, diagnosis.GetSymptom()).GetLimitSymptom(); limit != nil {
+		p.fault = append(p.fault, p.planMetric(limit))
+	}
 	if !isDetailed {
 		return p
 	}

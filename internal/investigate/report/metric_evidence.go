@@ -101,8 +101,11 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	for _, label := range symptom.Labels {
 		// A rollup has the text of a label but not its type, and a regular expression matches the text of any type.
 		pattern := "^" + regexp.QuoteMeta(strings.ToValidUTF8(label.Value, "")) + "$"
-		request.Filter = append(request.Filter,
-			query.Filter{Field: "attr." + label.Key, Op: query.OpRegex, Value: pattern})
+		field := "attr." + label.Key
+		if label.IsOfResource {
+			field = "resource." + label.Key
+		}
+		request.Filter = append(request.Filter, query.Filter{Field: field, Op: query.OpRegex, Value: pattern})
 	}
 	// This excludes staleness markers, and the quantiles of idle summaries, which are NaN.
 	isNumber := func(field string) query.Filter {

@@ -179,6 +179,17 @@ func (c *MetricCell) AddIncrease(instrument semconv.Instrument, increase float64
 	}
 }
 
+// Scale multiplies the values or increases in c by a positive factor.
+func (c *MetricCell) Scale(factor float64) {
+	scaled := MetricCell{IntervalCount: c.IntervalCount, ElapsedMillis: c.ElapsedMillis, Observations: c.Observations}
+	scaled.addSum(factor * c.GetSum())
+	if scaled.Count = c.Count; c.maximum != 0 {
+		scaled.addExtreme(factor * c.GetMin())
+		scaled.addExtreme(factor * c.GetMax())
+	}
+	*c = scaled
+}
+
 func (c *MetricCell) addSum(value float64) {
 	if math.Abs(value) > maxMagnitude {
 		value = math.Copysign(maxMagnitude, value)

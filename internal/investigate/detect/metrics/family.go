@@ -21,6 +21,7 @@ import (
 type family struct {
 	*semconv.Series
 	name, unit    string
+	container     string // Only in a result of PairLimits.
 	labels        []detect.Label
 	members       []member
 	outcomeKeys   []string
@@ -42,6 +43,7 @@ type member struct {
 type seriesMeaning struct {
 	semconv.Series
 	familyName  string
+	container   string
 	familyID    xxh3.Uint128 // Of familyName, the instrument, the unit and labels.
 	labels      []detect.Label
 	outcomeKeys []string
@@ -54,6 +56,10 @@ var meanings = block.NewParseCache(16<<20, func(key []byte) *seriesMeaning {
 	meaning := &seriesMeaning{Series: semconv.Series{Metric: semconv.DescribeMetric(name, unit, instrument)}}
 	for len(reader.Remaining()) > 0 {
 		switch label := (detect.Label{Key: reader.ReadString(), Value: reader.ReadString()}); {
+		case slices.Contains(ContainerFields, label.Key):
+			field, key, _ := strings.Cut(label.Key, ".")
+			meaning.container = label.Value
+			meaning.labels = slices.Clip(append(meaning.labels, detect.Label{Key: key, Value: label.Value, IsOfResource: field == "resource"}))
 		case !meaning.KeepsLabel(label.Key):
 		case meaning.AddLabel(label.Key, label.Value):
 			meaning.outcomeKeys = append(meaning.outcomeKeys, label.Key)
@@ -65,7 +71,7 @@ var meanings = block.NewParseCache(16<<20, func(key []byte) *seriesMeaning {
 		name = strings.TrimSuffix(strings.TrimSuffix(name, "_sum"), "_count")
 	}
 	meaning.familyName = name
-	meaning.familyID = xxh3.Hash128(fmt.Appendf(nil, "%d %q %q %q", instrument, name, unit, meaning.labels))
+	meaning.familyID = xxh3.Hash128(fmt.Appendf(nil, "%d %q %q %#v", instrument, name, unit, meaning.labels))
 	return meaning
 })
 
@@ -138,7 +144,7 @@ func (s *familyStorage) groupFamilies(series []summary.Metric) []*family {
 // reset makes f the family that starts with metric, without any member yet.
 func (f *family) reset(metric *summary.Metric, meaning *seriesMeaning) {
 	f.Series, f.id, f.name, f.labels = &meaning.Series, meaning.familyID, meaning.familyName, meaning.labels
-	f.unit, f.cells = metric.Unit, metric.Cells
+	f.unit, f.cells, f.container = metric.Unit, metric.Cells, meaning.container
 	f.members, f.outcomeKeys, f.hasFoundLimit = f.members[:0], nil, false
 }
 

@@ -110,7 +110,7 @@ func (d *detector) describeNamedSeries(
 		Service: d.service, Kind: detect.Named, Signal: model.Metrics, Name: metric.Name, Unit: metric.Unit,
 	}
 	for _, label := range metric.Labels {
-		symptom.Labels = append(symptom.Labels, detect.Label(label))
+		symptom.Labels = append(symptom.Labels, detect.Label{Key: label.Key, Value: label.Value})
 	}
 	var total summary.MetricCell
 	hasWholeSums := true

@@ -3,7 +3,6 @@ package metrics
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -64,7 +63,13 @@ func (d *detector) measureLoad(f *family, selection instanceSelection) load {
 	case f.Measure == semconv.MeasureUsage && !f.IsUnused, isFree && !isPool(f):
 		result.limit = d.getLimit(f)
 	}
-	if result.limit > 0 {
+	if stated, scale := d.findLimitFamily(f); stated != nil && result.limit > 0 && f.Measure == semconv.MeasureUsage {
+		limits := d.buildLimits(stated, scale)
+		result.shares = d.buildSeries(func(cell int) (sum, weight float64) {
+			// Before it had a limit, the use counts against the last one.
+			return result.values[cell].Sum / cmp.Or(limits[cell].Sum, result.limit), result.values[cell].Weight
+		})
+	} else if result.limit > 0 {
 		result.shares = d.mapLevels(result.values, func(level float64) float64 {
 			if isFree {
 				return 1 - level/result.limit
@@ -86,26 +91,17 @@ func (d *detector) getLimit(f *family) float64 {
 	return f.limit
 }
 
-// findLimit returns the limit of the resource that f measures, in the unit of f, or 0. If the instances have different
-// limits, it returns the one that gives the lowest share.
+// findLimit returns the last limit of the resource that f measures, in the unit of f, or 0. If the instances have different
+// limits, it returns the one that gives the lowest share. See PairLimits.
 func (d *detector) findLimit(f *family) (limit float64) {
+	if stated, scale := d.findLimitFamily(f); stated != nil && f.Measure == semconv.MeasureFree {
+		return scale * d.buildMinima(stated).Sum(d.timeline.GetCurrent()).GetLevel()
+	} else if stated != nil {
+		return d.buildLimits(stated, scale)[len(f.cells)-1].Sum
+	}
 	for _, other := range d.families {
-		if other.Resource != f.Resource || other.Pool != f.Pool || other.Member != f.Member {
-			continue
-		}
-		scale := 1.0
-		if f.Instrument == semconv.Gauge && f.Scale != 0 && other.Scale != 0 {
-			scale = other.Scale / f.Scale
-		} else if f.Instrument == semconv.Gauge &&
-			strings.Contains(f.unit, "milli") != strings.Contains(other.unit, "milli") {
-			continue
-		}
-		switch {
-		case other.Measure == semconv.MeasureLimit && f.Measure == semconv.MeasureFree:
-			return scale * d.buildMinima(other).Sum(d.timeline.GetCurrent()).GetLevel()
-		case other.Measure == semconv.MeasureLimit:
-			return scale * max(summary.FindMax(other.cells[d.timeline.CurrentStart:]), 0)
-		case f.Measure != semconv.MeasureUsage || f.Instrument != semconv.Gauge || isPool(f):
+		switch scale := getRelativeScale(f, other); {
+		case scale == 0 || f.Measure != semconv.MeasureUsage || f.Instrument != semconv.Gauge || isPool(f):
 		// The free part of a runtime's heap is not a limit, because the heap grows.
 		case other.Measure == semconv.MeasureFree && (f.Pool == "" || f.IsHost || f.Resource == semconv.ResourceDisk),
 			other.IsUnused && other.name == f.name && f.Resource == semconv.ResourceDisk:
@@ -305,7 +301,7 @@ func getFinalLevel(series changepoint.Series, cells changepoint.Interval) float6
 
 func (d *detector) addLoad(f *family, kind detect.Kind, shift changepoint.Shift, current *load) *detect.Symptom {
 	symptom := d.addSymptom(f, kind, shift, current.measure, current.values)
-	symptom.Resource, symptom.Limit = f.Resource, current.limit
+	symptom.Resource, symptom.Limit, symptom.LoweredLimit = f.Resource, current.limit, d.findLoweredLimit(f, &symptom.Shift)
 	if current.isOfBusiestInstance {
 		symptom.IsOfBusiestInstance, symptom.IsProvisional = true, true
 	}

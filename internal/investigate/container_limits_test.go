@@ -1,0 +1,105 @@
+package investigate
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// testContainer has a use and a limit before and after -600 s. A negative limit has no series.
+type testContainer struct {
+	name         string
+	hosts        []int // Nil selects three.
+	uses, limits [2]float64
+}
+
+func (c testContainer) listHosts() []int { return selectValue(c.hosts == nil, []int{0, 1, 2}, c.hosts) }
+
+// addContainerMemory adds the memory of containers in MB, with their names in field.
+func (d *testTelemetry) addContainerMemory(field string, containers []testContainer) {
+	for _, container := range containers {
+		for _, index := range container.listHosts() {
+			instance := testInstance{service: "payments", index: index}
+			if container.name != "" {
+				instance.resource = blocktest.Row{field: container.name}
+			}
+			for seconds := -3600.0; seconds < 0; seconds += 15 {
+				phase := selectValue(seconds > -600, 1, 0)
+				d.addRow(model.Metrics, instance, seconds, blocktest.Row{
+					"name": "container_memory_working_set_bytes", "value": 1e6 * container.uses[phase] * (1 + 0.005*d.Float64()),
+				})
+				if limit := container.limits[phase]; limit >= 0 {
+					d.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "container_spec_memory_limit_bytes", "value": 1e6 * limit})
+				}
+			}
+		}
+	}
+}
+
+func TestMemoryIsPairedWithTheLimitOfItsContainer(t *testing.T) {
+	t.Parallel()
+	newContainer := func(name string, oldUse, newUse, oldLimit, newLimit float64, hosts ...int) testContainer {
+		return testContainer{name, hosts, [2]float64{oldUse, newUse}, [2]float64{oldLimit, newLimit}}
+	}
+	server, proxy := newContainer("server", 600, 600, 4000, 4000), newContainer("proxy", 50, 50, 250, 250)
+	fullProxy := newContainer("proxy", 50, 245, 250, 250)
+	for name, testCase := range map[string]struct {
+		containers   []testContainer
+		expectedText string // Empty for no cause.
+	}{
+		"limit of zero":        {[]testContainer{newContainer("server", 600, 690, 0, 0), proxy}, ""},
+		"no series of a limit": {[]testContainer{newContainer("server", 150, 240, -1, -1), proxy}, ""},
+		"raised limit":         {[]testContainer{newContainer("server", 300, 490, 500, 2000), proxy}, ""},
+		"full sidecar":         {[]testContainer{server, fullProxy}, "=proxy} rose from"},
+		"sums of pods": {[]testContainer{
+			server, fullProxy, newContainer("POD", 1, 1, 0, 0), newContainer("", 651, 846, 4250, 4250),
+		}, "=proxy} rose from"},
+		"lowered limit": {[]testContainer{newContainer("server", 490, 490, 2000, 500)}, "limit_bytes fell from 2000000000 to 500000000"},
+		"full small host": {[]testContainer{
+			newContainer("server", 600, 600, 4000, 4000, 0, 1), newContainer("server", 300, 980, 1000, 1000, 2),
+		}, "on host payments-2"},
+		"growing large host": {[]testContainer{
+			newContainer("server", 600, 980, 4000, 4000, 0, 1), newContainer("server", 300, 300, 1000, 1000, 2),
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for field, serviceCount := range map[string]int{"attr.container": 0, "resource.k8s.container.name": 70} {
+				data := newTelemetry()
+				data.addContainerMemory(field, testCase.containers)
+				data.addHealthyServices(serviceCount, -900)
+				result := data.analyze(t, Request{})
+				expected := selectValue(testCase.expectedText == "", "", "payments resource map[]")
+				if strings.HasPrefix(testCase.expectedText, "on host") {
+					expected = "payments host map[host.name:payments-2]"
+				}
+				checkCauses(t, result, expected)
+				if len(result.Causes) > 0 && !strings.Contains(result.Causes[0].Summary, testCase.expectedText) {
+					t.Errorf("field=%s: summary=%q, expected %q in it", field, result.Causes[0].Summary, testCase.expectedText)
+				}
+			}
+		})
+	}
+}
+
+func TestCPUTimeIsPairedWithTheLimitOfItsContainer(t *testing.T) {
+	t.Parallel()
+	for sidecarLimit, expected := range map[float64]string{0.5: "payments resource map[]", 2: ""} {
+		data := newTelemetry()
+		for container, limit := range []float64{4, sidecarLimit} {
+			name, instance := []string{"server", "proxy"}[container], testInstance{service: "payments"}
+			data.addCounter(instance, -3600, blocktest.Row{"name": "container_cpu_usage_seconds_total", "attr.container": name},
+				func(seconds float64) float64 {
+					return selectValue(container == 0, 12.0, selectValue(seconds > -600, 5.0, 1))
+				})
+			for seconds := -3600.0; seconds < 0; seconds += 30 {
+				data.addRow(model.Metrics, instance, seconds, blocktest.Row{
+					"name": "kube_pod_container_resource_limits", "attr.resource": "cpu", "attr.container": name, "value": limit,
+				})
+			}
+		}
+		checkCauses(t, data.analyze(t, Request{}), expected)
+	}
+}
