@@ -33,6 +33,8 @@ func TestRatesOnFirstSeed(t *testing.T) {
 		{score.Mechanism, 0.83, 1},
 		{score.FalseCause, 0, 0.025},
 		{score.Doubt, 1, 1},
+		{score.Onset, 0.9, 1},
+		{score.Counts, 0.95, 1},
 	} {
 		rate := score.ComputeRate(results, limit.measure)
 		if share := float64(rate.Count) / float64(rate.Total); !(share >= limit.minShare && share <= limit.maxShare) {

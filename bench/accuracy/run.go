@@ -85,6 +85,7 @@ func runInvestigation(ctx context.Context, load suite.Loader, url string) (resul
 		return result, err
 	}
 	result.Label, result.Grade = label, label.GradeAnswer(answer)
+	result.Label.Truth = nil // It has every request.
 	if err := verifyEvidence(ctx, target, result.Report); err != nil {
 		result.EvidenceError = err.Error()
 	}

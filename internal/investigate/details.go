@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
 	"github.com/epochstore/epochstore/internal/model"
@@ -69,16 +70,35 @@ func (a *detectionStage) examineScope(ctx context.Context) error {
 	if a.followUp.readsHistory {
 		lookbackNanos = max(lookbackNanos, day)
 	}
-	if err := a.examineServices(ctx, task, lookbackNanos); err != nil || lookbackNanos > recurrenceLookbackNanos ||
-		!a.needsDailyHistory() {
-		return err
+	err = a.examineServices(ctx, task, detailPrecision.extendTo(lookbackNanos).layOutCells(a.windows))
+	if err == nil && lookbackNanos <= recurrenceLookbackNanos && a.needsDailyHistory() {
+		err = a.examineServices(ctx, task, detailPrecision.extendTo(day).layOutCells(a.windows))
 	}
-	return a.examineServices(ctx, task, day)
+	if times := a.findDilutedStart(); err == nil && !times.IsEmpty() {
+		return a.examineServices(ctx, task, a.layout.divideCells(times))
+	}
+	return err
 }
 
-// examineServices replaces the findings of the services of task, and the timeline, which then covers lookbackNanos.
-func (a *detectionStage) examineServices(ctx context.Context, task servicesTask, lookbackNanos int64) error {
-	a.layout = detailPrecision.extendTo(lookbackNanos).layOutCells(a.windows)
+// findDilutedStart returns the first cells of a service whose degradation has begun in them, or before. If they are long,
+// they hide its healthy time and the version that has ended it. It returns an empty range if there is no such service.
+func (a *detectionStage) findDilutedStart() model.TimeRange {
+	timeline := a.scope.Timeline
+	history := changepoint.Interval{End: timeline.CurrentStart}
+	for _, symptom := range a.scope.ListSymptoms() {
+		first := timeline.FindCell(history, a.scope.Services[symptom.Service].Extent.Start)
+		cells := changepoint.Interval{First: first, End: first + 2}
+		if timeline.IsOpen && first > 0 && cells.End <= history.End && timeline.GetSeconds(first) > 60 && symptom.IsOngoing &&
+			(symptom.BaselineCells.IsEmpty() || !symptom.IsProvisional && symptom.Cells.First <= cells.End) {
+			return timeline.GetTimes(cells)
+		}
+	}
+	return model.TimeRange{}
+}
+
+// examineServices replaces the findings of the services of task, and the timeline, by those of layout.
+func (a *detectionStage) examineServices(ctx context.Context, task servicesTask, layout cellLayout) error {
+	a.layout = layout
 	if task.Layout, a.scope.Timeline = a.layout, a.layout.buildTimeline(); len(task.Services) == 0 {
 		return nil
 	}

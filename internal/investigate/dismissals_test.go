@@ -3,6 +3,7 @@ package investigate
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/client"
@@ -22,6 +23,7 @@ func TestAHarmlessHypothesisMustPredictTheUsualRequests(t *testing.T) {
 		"new operations":     {{name: "POST /refund", ownMillis: 600}, {name: "POST /capture", ownMillis: 600}},
 	} {
 		for _, replacesUsual := range []bool{false, true} {
+			isReleased := replacesUsual && otherHops[0].status == 0 // See TestDisplacingOperationsAloneAreInconclusive.
 			t.Run(fmt.Sprint(name, " ", replacesUsual), func(t *testing.T) {
 				t.Parallel()
 				data, instance := newTelemetry(), testInstance{service: "payments"}
@@ -30,6 +32,7 @@ func TestAHarmlessHypothesisMustPredictTheUsualRequests(t *testing.T) {
 						!replacesUsual, 0.2, 0.6)
 					for _, hop := range selectValue(hasOthers, otherHops, nil) {
 						hop.testInstance = instance
+						hop.version = selectValue(isReleased, "v2", "v1")
 						data.addRequest(seconds, hop)
 					}
 					if !hasOthers || !replacesUsual {
@@ -38,8 +41,26 @@ func TestAHarmlessHypothesisMustPredictTheUsualRequests(t *testing.T) {
 							testHop{testInstance: instance}))
 					}
 				}
-				checkCauses(t, data.analyze(t, Request{}), selectValue(replacesUsual, paymentsCause, ""))
+				checkCauses(t, data.analyze(t, Request{}),
+					selectValue(isReleased, "payments release map[service.version:v2]", selectValue(replacesUsual, paymentsCause, "")))
 			})
+		}
+	}
+}
+
+// A shift of the demand to a slow route gives the same data as a slow handler under a new name.
+func TestDisplacingOperationsAloneAreInconclusive(t *testing.T) {
+	t.Parallel()
+	for _, usualMillis := range []float64{20, 200} {
+		data := newTelemetry()
+		data.addOperation("GET /item", -2400, newStep(-400, 6, 3), func(seconds float64, hop *testHop) {
+			hop.ownMillis = selectValue(seconds > -400, usualMillis, 20)
+		})
+		data.addOperation("GET /export", -400, newStep(0, 3, 3), func(_ float64, hop *testHop) { hop.ownMillis = 800 })
+		if result := data.analyze(t, Request{}); usualMillis > 20 {
+			checkCauses(t, result, "payments traffic map[]")
+		} else if checkInconclusive(t, result); !strings.Contains(result.Gaps[0], "change of the demand") {
+			t.Errorf("gaps=%q, expected both readings", result.Gaps)
 		}
 	}
 }

@@ -207,6 +207,9 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 	if err != nil {
 		return s, err
 	}
+	if err := (&onsetStage{details}).dateReport(ctx, diagnoses, endedSymptoms); err != nil {
+		return s, err
+	}
 	timer.endStep("explain")
 	defer timer.endStep("evidence")
 	s.analysis, err = (&reportStage{s.stage}).buildAnalysis(ctx, diagnoses, endedSymptoms)

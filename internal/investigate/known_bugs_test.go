@@ -59,14 +59,6 @@ func TestKnownBugARecurringStopInAFleetIsNoCause(t *testing.T) {
 		compareCauses(newRecurringOutage("stopped counter", true, false).analyze(t, Request{}), paymentsLoss))
 }
 
-func TestKnownBugANewRouteThatDisplacesOthersIsACause(t *testing.T) {
-	t.Parallel()
-	data := newTelemetry()
-	data.addOperation("GET /item", -2400, newStep(-400, 6, 3), func(float64, *testHop) {})
-	data.addOperation("GET /export", -400, newStep(0, 3, 3), func(_ float64, hop *testHop) { hop.ownMillis = 800 })
-	knownbugtest.ExpectFailure(t, "investigation_displacing_route", compareCauses(data.analyze(t, Request{}), ""))
-}
-
 func TestKnownBugUndecidableFaultsAreNoCauses(t *testing.T) {
 	t.Parallel()
 	knownbugtest.ExpectFailure(t, "investigation_few_bad_requests",

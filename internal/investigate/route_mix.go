@@ -49,11 +49,18 @@ func (a *verificationStage) weighRouteMix(ctx context.Context, symptom *detect.S
 	if err != nil || max(len(rows[0]), len(rows[1])) >= query.MaxLimit {
 		return err
 	}
-	computeMixShare := computeRouteShare
-	if symptom.Kind == detect.Throughput {
-		computeMixShare = computeProbeShare
+	getLevel := func(share float64) float64 {
+		return symptom.Baseline + float64(share*(symptom.Current-symptom.Baseline))
 	}
-	symptom.Discount(symptom.Baseline + float64(computeMixShare(queries, rows)*(symptom.Current-symptom.Baseline)))
+	if symptom.Kind == detect.Throughput {
+		symptom.Discount(getLevel(computeProbeShare(queries, rows)))
+		return nil
+	}
+	share, displacingShare := computeRouteShares(queries, rows)
+	remainder := symptom.Shift
+	remainder.Discount(getLevel(share + displacingShare))
+	symptom.Discount(getLevel(share))
+	symptom.CanBeNewMix = displacingShare > 0 && remainder.Effect < 1
 	return nil
 }
 
@@ -89,10 +96,11 @@ func hasWorseRoute(symptom *detect.Symptom, baseline, current changepoint.Sample
 	return current.GetLevel() > baseline.GetLevel()*(maxRouteRatio+float64(minZ*relativeError))
 }
 
-// computeRouteShare returns the share of the rise of a mean duration or a share that is due to more requests of slow or
+// computeRouteShares returns the share of the rise of a mean duration or a share that is due to more requests of slow or
 // failing routes. It returns 0 if a route has clearly become worse itself. Failures, and routes without their
-// usual successes, explain nothing once they displace the usual requests.
-func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float64 {
+// usual successes, explain nothing once they displace the usual requests. displacingShare is that of the new routes, or of
+// those with their usual successes, that have done so.
+func computeRouteShares(queries [2]report.MetricQuery, rows [][]query.Row) (share, displacingShare float64) {
 	symptom := queries[0].Symptom
 	rowsByRoute := [len(queries)]map[string][]query.Row{{}, {}}
 	for window := range rows {
@@ -111,7 +119,7 @@ func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 	demandRatio := getRate(1, currentCount) / getRate(0, usualCount)
 	hasLostSuccesses := symptom.Kind != detect.Latency &&
 		detect.HaveDisplacedSuccesses(usualMean, currentMean, demandRatio)
-	var expectedMean, newRise, newShare float64
+	var expectedMean, newRise, newShare, displacingRise float64
 	for _, route := range slices.Sorted(maps.Keys(rowsByRoute[1])) {
 		currentRouteMean, count := queries[1].ComputeLevel(rowsByRoute[1][route])
 		routeMean, baselineCount := queries[0].ComputeLevel(rowsByRoute[0][route])
@@ -130,14 +138,18 @@ func computeRouteShare(queries [2]report.MetricQuery, rows [][]query.Row) float6
 				newRise, newShare = newRise+(currentRouteMean-routeMean)*count/currentCount, newShare+count/currentCount
 			}
 		case hasWorseRoute(symptom, before, after):
-			return 0
-		case hasLostSuccesses && (symptom.Kind == detect.Failures || !detect.KeepsSuccesses(before, after)):
+			return 0, 0
+		case hasLostSuccesses && !detect.KeepsSuccesses(before, after):
 			routeMean = usualMean
+		case hasLostSuccesses && symptom.Kind == detect.Failures:
+			displacingRise, routeMean = displacingRise+(routeMean-usualMean)*count/currentCount, usualMean
 		}
 		expectedMean += routeMean * count / currentCount
 	}
-	if symptom.Kind == detect.Latency && !detect.HaveDisplacedOperations(newShare, demandRatio) {
+	if symptom.Kind == detect.Latency && detect.HaveDisplacedOperations(newShare, demandRatio) {
+		displacingRise = newRise
+	} else if symptom.Kind == detect.Latency {
 		expectedMean += newRise // A new route can take any time, but should not fail.
 	}
-	return (expectedMean - usualMean) / (currentMean - usualMean)
+	return (expectedMean - usualMean) / (currentMean - usualMean), displacingRise / (currentMean - usualMean)
 }

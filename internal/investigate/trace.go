@@ -3,6 +3,7 @@ package investigate
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // traceSymptoms follows the symptoms of requests to their origins. For each group of related symptoms it samples the
@@ -90,12 +92,30 @@ func (a *traceStage) traceGroup(ctx context.Context, group *localize.Group) (tra
 	result, err := traceRead.runOnOwner(ctx, a.reader, slices.Min(group.Services), task)
 	for _, callPath := range result.CallPaths {
 		callPath.Symptom = symptoms[callPath.SymptomIndex]
+		if callPath.Type == localize.OriginDependency && callPath.Peer != "" && callPath.Example.Peer.Name == "" {
+			callPath.Peer = a.resolveHost(callPath, group)
+		}
 		callPath.IsTruncated = callPath.Type == localize.OriginCall && !slices.Contains(group.Services, callPath.Peer)
 	}
 	slices.SortStableFunc(result.CallPaths, func(left, right *localize.CallPath) int {
 		return slices.Index(group.Symptoms, left.Symptom) - slices.Index(group.Symptoms, right.Symptom)
 	})
 	return result, err
+}
+
+// resolveHost returns the dependency that the host in the Peer of callPath stands for. It returns "" if that can be a
+// service with spans, which the sample of group lacks.
+func (a *traceStage) resolveHost(callPath *localize.CallPath, group *localize.Group) string {
+	callees := []string{a.scope.ResolvePeerName(callPath.Service, callPath.Peer)}
+	if net.ParseIP(callPath.Peer) != nil {
+		callees = append(callees, slices.DeleteFunc(slices.Clone(a.scope.Graph.ListCallees(callPath.Service)), func(name string) bool {
+			return slices.Contains(group.Services, name)
+		})...)
+	}
+	if a.scope.SumRates(model.Traces, callees...) > 0 {
+		return ""
+	}
+	return callees[0]
 }
 
 type traceTask struct {

@@ -100,6 +100,25 @@ func (l cellLayout) buildTimeline() *changepoint.Timeline {
 	return timeline
 }
 
+// divideCells returns l with shorter cells in times, which are whole cells before the current window of an open layout.
+func (l cellLayout) divideCells(times model.TimeRange) cellLayout {
+	var grids summary.Grids
+	appendPart := func(part model.TimeRange, grid summary.Grid) {
+		if part = part.Intersect(grid.GetTimes()); !part.IsEmpty() {
+			grids = append(grids, summary.NewGrid(part, grid.StepNanos))
+		}
+	}
+	for _, grid := range l.Grids {
+		appendPart(model.TimeRange{Start: summary.ValidTimes.Start, End: times.Start}, grid)
+	}
+	grids = append(grids, zoomPrecision.divideWindow(times)...)
+	for _, grid := range l.Grids {
+		appendPart(model.TimeRange{Start: times.End, End: summary.ValidTimes.End}, grid)
+	}
+	l.Grids, l.CurrentStart = grids, l.CurrentStart+grids.CountCells()-l.Grids.CountCells()
+	return l
+}
+
 // getBounds returns the time from the earliest cell to the end of the latest.
 func (l cellLayout) getBounds() (bounds model.TimeRange) {
 	for _, grid := range l.Grids {

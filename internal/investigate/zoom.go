@@ -58,25 +58,37 @@ func widenTimes(times model.TimeRange) model.TimeRange {
 	return model.TimeRange{Start: times.Start - margin, End: times.End + margin}
 }
 
+// refineSymptom sets the OnsetBounds of symptom, and its Onset if shorter cells show that.
 func (a *onsetStage) refineSymptom(ctx context.Context, symptom *detect.Symptom) error {
-	baseline := cmp.Or(symptom.BeforeOnset, a.scope.GetBaselineTimes(symptom))
 	known := cmp.Or(symptom.Onset, a.scope.Timeline.GetOnsetTimes(symptom.Cells.First))
-	return a.zoomIn(ctx, symptom.Service, selectTables(symptom), known, baseline,
-		func(findings *detect.Findings, timeline *changepoint.Timeline) model.TimeRange {
-			index := slices.IndexFunc(findings.Symptoms, func(other detect.Symptom) bool {
-				return other.HasOnset && other.HasSameSeries(symptom)
-			})
-			if index < 0 {
-				return model.TimeRange{}
+	symptom.OnsetBounds = a.scope.GetOnsetBounds(symptom)
+	findCell := func(findings *detect.Findings, timeline *changepoint.Timeline) model.TimeRange {
+		// The margins can contain an earlier or a later change of the series.
+		length := known.End - known.Start
+		limits := symptom.OnsetBounds.Union(model.TimeRange{Start: known.Start - length, End: known.End + length})
+		var best *detect.Symptom
+		for _, other := range slices.Concat(findings.Symptoms, findings.Observations) {
+			if other.HasOnset && timeline.Cells[other.Cells.First].Overlaps(limits) && canDate(&other, symptom) &&
+				(best == nil || other.HasSameSeries(symptom) || !best.HasSameSeries(symptom) && other.Z > best.Z) {
+				best = &other
 			}
-			// The margins can contain an earlier or a later change of the series.
-			onset := timeline.Cells[findings.Symptoms[index].Cells.First]
-			if length := known.End - known.Start; onset.End <= known.Start-length || onset.Start >= known.End+length {
-				return model.TimeRange{}
-			}
-			symptom.Onset, known = onset, onset
-			return onset
-		})
+		}
+		if best == nil {
+			return model.TimeRange{}
+		}
+		known = timeline.Cells[best.Cells.First]
+		symptom.Onset, symptom.OnsetBounds = known, timeline.GetOnsetBounds(&best.Shift)
+		return known
+	}
+	baseline := cmp.Or(symptom.BeforeOnset, a.scope.GetBaselineTimes(symptom))
+	return a.zoomIn(ctx, symptom.Service, selectTables(symptom), known, baseline, findCell)
+}
+
+// canDate reports whether other has the series of symptom or, for spans, the same degradation in a part of its requests
+// or in all. Detection keeps only the clearest of those, which can differ between timelines.
+func canDate(other, symptom *detect.Symptom) bool {
+	return other.HasSameSeries(symptom) || symptom.IsTraceable() && other.IsTraceable() && other.Kind == symptom.Kind &&
+		other.IsOutbound == symptom.IsOutbound && other.Peer == symptom.Peer && (other.Name == symptom.Name || other.Name == "" || symptom.Name == "")
 }
 
 func (a *onsetStage) refineRollout(ctx context.Context, service string, rollout *detect.Rollout) error {

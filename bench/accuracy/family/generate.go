@@ -84,6 +84,8 @@ func (f Family) Generate(seed uint64, now time.Time, variant Variant) (*store.In
 			return nil, score.Label{}, err
 		}
 		s.setWatermarks(input)
+		output.Truth.Onset, output.Truth.IsGradual = subtractSeconds(end, s.GetAge()), s.isGradual
+		s.Label.Truth = &output.Truth
 		s.Label.Description = strings.TrimSpace(s.Label.Description)
 		return input, s.Label, nil
 	}

@@ -36,7 +36,7 @@ type Scenario struct {
 	HasWindows bool
 	Symptom    client.NamedSymptom
 
-	isRejected bool
+	isRejected, isGradual bool
 	// reservedServices have been drawn, so that no other fault or rollout changes them.
 	reservedServices []*sim.Service
 }
@@ -105,6 +105,7 @@ func (s *Scenario) DrawShape() sim.Curve {
 		return s.GetStep
 	}
 	s.Describe("ramp")
+	s.isGradual = true
 	return sim.Interval{Start: s.Onset, End: s.Onset + s.GetAge()*s.DrawUniform(0.2, 0.7)}.GetProgress
 }
 

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
 )
 
 // Label is the right answer of a case. Without Causes, the case is healthy.
@@ -17,6 +20,7 @@ type Label struct {
 	// IsLate means that the records of the fault have not arrived, so that an abstention is also right.
 	IsLate      bool   `json:"late,omitempty"`
 	Description string `json:"description,omitempty"` // The drawn parameters.
+	Truth       *Truth `json:"-"`                     // Only of generated cases.
 }
 
 // Expected is one true cause. In each list, any element suffices, and an empty list accepts everything.
@@ -44,6 +48,9 @@ type Cause struct {
 	Probability            float64 // In a release without probabilities, the score.
 	Alternatives           []Cause
 	Triggers               []struct{ Probability float64 }
+	Onset                  time.Time
+	AlreadyPresent         bool `json:"already_present"`
+	Chain                  []client.ChainLink
 	Text                   string `json:"-"` // The JSON of its summary, detail, attributes and chain.
 }
 

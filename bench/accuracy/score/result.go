@@ -30,11 +30,12 @@ type Grade struct {
 	// Checks has the measures that apply to the case.
 	Checks map[Measure]bool `json:"checks"`
 	// SpuriousCount is the number of causes after the first that match no true cause.
-	SpuriousCount int     `json:"spurious_count"`
-	HasCause      bool    `json:"has_cause"`
-	Probability   float64 `json:"probability"` // Of the first cause, like the next two.
-	HasLocation   bool    `json:"has_location"`
-	HasMechanism  bool    `json:"has_mechanism"`
+	SpuriousCount int      `json:"spurious_count"`
+	HasCause      bool     `json:"has_cause"`
+	Probability   float64  `json:"probability"` // Of the first cause, like the next two.
+	HasLocation   bool     `json:"has_location"`
+	HasMechanism  bool     `json:"has_mechanism"`
+	FigureErrors  []string `json:"figure_errors,omitempty"`
 }
 
 // Measure is a condition on a report. docs/accuracy.md defines each.
@@ -49,9 +50,11 @@ const (
 	Doubt      Measure = "doubt stated"
 	Changed    Measure = "changed"
 	Abstention Measure = "inconclusive"
+	Onset      Measure = "onset"
+	Counts     Measure = "counts"
 )
 
-var measures = []Measure{Top1, Top3, Mechanism, FalseCause, Doubt, Changed, Abstention}
+var measures = []Measure{Top1, Top3, Mechanism, FalseCause, Doubt, Changed, Abstention, Onset, Counts}
 
 func (m Measure) isDesirable() bool { return m != FalseCause && m != Changed && m != Abstention }
 
@@ -75,6 +78,9 @@ func (l Label) GradeAnswer(answer Answer) Grade {
 		} else if !hasLocation {
 			grade.SpuriousCount++
 		}
+	}
+	if l.Truth != nil && len(causes) > 0 {
+		l.gradeFigures(causes[0], &grade)
 	}
 	candidates := slices.Clone(causes)
 	for _, cause := range causes {

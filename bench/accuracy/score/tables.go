@@ -147,6 +147,9 @@ func WriteFailures(writer io.Writer, results []Result) error {
 		}
 		fmt.Fprintf(writer, "%s %q verdict=%s expected=%v\n    %s\n", result.ID, failures, answer.Verdict,
 			result.Label.Causes, result.Label.Description)
+		for _, text := range result.Grade.FigureErrors {
+			fmt.Fprintf(writer, "    %s\n", text)
+		}
 		for _, cause := range answer.Causes[:min(3, len(answer.Causes))] {
 			fmt.Fprintf(writer, "    %.2f %s %s %v: %.200s\n", cause.Probability, cause.Service, cause.Kind, cause.Attributes, cause.Summary)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/epochstore/epochstore/bench/accuracy/score"
 	"github.com/epochstore/epochstore/bench/accuracy/store"
 )
 
@@ -15,6 +16,7 @@ type Output struct {
 	Batches []store.Batch
 	// AffectedCount is the number of requests with IsAffected. In a fleet with traces, only sampled ones count.
 	AffectedCount int
+	Truth         score.Truth // Without the onset.
 }
 
 type instanceState struct {
@@ -41,6 +43,10 @@ type simulator struct {
 // exports. A fleet can run once.
 func (f *Fleet) Run(end time.Time, exportRandom *Random) (Output, error) {
 	s := &simulator{Fleet: f, startNanos: end.UnixNano() - int64(f.Duration*1e9)}
+	s.output.Truth.Requests = map[string][]score.Request{}
+	if f.Telemetry.Metrics != nil {
+		s.output.Truth.ExportInterval = time.Duration(f.Telemetry.ExportInterval * float64(time.Second))
+	}
 	var instances []*Instance
 	for _, service := range f.Services {
 		instances = append(instances, service.Instances...)
@@ -146,7 +152,10 @@ func (s *simulator) sendRequest(load *Load) {
 func (s *simulator) countAffected(request *Request) {
 	if request.IsAffected && !request.isCounted && (request.isSampled || s.Telemetry.SamplingRatio == 0) {
 		request.isCounted = true
-		s.output.AffectedCount++
+		const evidentCount = 10
+		if s.output.AffectedCount++; s.output.AffectedCount == evidentCount {
+			s.output.Truth.FirstHarm = s.getTimestamp(s.now).AsTime()
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"github.com/epochstore/epochstore/bench/accuracy/score"
 	"github.com/epochstore/epochstore/bench/accuracy/store"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -178,6 +179,9 @@ func (s *simulator) recordVisit(v *Visit) {
 		return
 	}
 	s.measureVisit(v)
+	s.output.Truth.Requests[service.Name] = append(s.output.Truth.Requests[service.Name], score.Request{
+		End: int64(s.getTimestamp(s.now)), IsFailed: v.Status >= http.StatusInternalServerError, HasSpan: v.span != v.parent,
+	})
 	if s.Telemetry.HasRequestLogs && v.Operation != HealthCheck {
 		s.logVisit(v)
 	}

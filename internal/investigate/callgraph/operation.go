@@ -17,6 +17,8 @@ type Operation struct {
 	Role    semconv.Role `cbor:"3,keyasint"`
 	Kind    int64        `cbor:"4,keyasint"`
 	Peer    summary.Peer `cbor:"5,keyasint,omitzero"`
+	// Host is the result of Span.FindHost for a call without a Peer, unless that is an IP address, of which a service has many.
+	Host string `cbor:"7,keyasint,omitempty"`
 	// IsPoolWait means that the service waits for a connection from its own pool.
 	IsPoolWait bool `cbor:"6,keyasint,omitempty"`
 }
@@ -29,10 +31,10 @@ type operationTable struct {
 
 var canonicalOperations = operationTable{pointers: map[Operation]weak.Pointer[Operation]{}}
 
-func (t *operationTable) internOperation(service []byte, class *summary.SpanClass) *Operation {
+func (t *operationTable) internOperation(service []byte, class *summary.SpanClass, host string) *Operation {
 	operation := Operation{
 		Service: string(service), Name: string(summary.AppendMaskedName(nil, class.Name)), Role: class.Role,
-		Kind: class.Kind, IsPoolWait: semconv.IsPoolWait(class.Name),
+		Kind: class.Kind, IsPoolWait: semconv.IsPoolWait(class.Name), Host: host,
 		Peer: summary.Peer{Name: string(class.Peer.Name), Kind: class.Peer.Kind, Field: class.Peer.Field},
 	}
 	t.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math/bits"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,8 +29,12 @@ type Sample struct {
 
 // ListColumns returns the columns that a Sample needs.
 func ListColumns() []string {
-	return append(summary.ListSpanColumns(), block.ColumnTraceID, block.ColumnSpanID, block.ColumnStatusMessage,
+	columns := append(summary.ListSpanColumns(), block.ColumnTraceID, block.ColumnSpanID, block.ColumnStatusMessage,
 		block.AttributePrefix+semconv.SpanKeys[semconv.FieldErrorType][0])
+	for _, key := range semconv.AddressKeys {
+		columns = append(columns, block.AttributePrefix+key)
+	}
+	return columns
 }
 
 // rowPosition locates a row among the rows of all blocks.
@@ -86,6 +91,12 @@ func allocateSpans(blocks []*block.Block) (spans, spansByRow []*Span) {
 	return spans, spansByRow
 }
 
+// operationKey identifies an Operation among the spans of one service in one block.
+type operationKey struct {
+	classIndex int
+	host       string
+}
+
 // readSpans returns the rows of blocks in the order of their trace hashes.
 func readSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 	spans, spansByRow := allocateSpans(blocks)
@@ -96,7 +107,7 @@ func readSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 		parsedOrigins := make([]atomic.Pointer[block.Origin], origins.Dictionary.Len())
 		// Rows come in runs of one origin, and origins in runs of one service.
 		var service []byte
-		operationsByClass := map[int]*Operation{}
+		operationsByClass := map[operationKey]*Operation{}
 		for row, endNanos := range source.GetTimes() {
 			if row == 0 || origins.Codes[row] != origins.Codes[row-1] {
 				if next := block.GetOriginService(origins.GetBytes(row)); !bytes.Equal(next, service) {
@@ -105,10 +116,16 @@ func readSpans(blocks []*block.Block, times model.TimeRange) []*Span {
 				}
 			}
 			class := reader.ReadClass(row)
-			operation := operationsByClass[class.Index]
+			key := operationKey{classIndex: class.Index}
+			if class.Role == semconv.RoleOutbound && len(class.Peer.Name) == 0 {
+				if _, host := (&Span{Block: source, Row: row}).FindHost(); net.ParseIP(host) == nil {
+					key.host = host
+				}
+			}
+			operation := operationsByClass[key]
 			if operation == nil {
-				operation = canonicalOperations.internOperation(service, class)
-				operationsByClass[class.Index] = operation
+				operation = canonicalOperations.internOperation(service, class, key.host)
+				operationsByClass[key] = operation
 			}
 			duration, outcome := reader.GetDuration(row), reader.GetOutcome(row)
 			isTimeout := outcome == semconv.OutcomeFailed && 2*duration >= times.End-times.Start
@@ -132,7 +149,7 @@ func compareSpans(left, right *Span) int {
 	return cmp.Or(cmp.Compare(left.Kind, right.Kind), cmp.Compare(left.EndNanos, right.EndNanos),
 		cmp.Compare(left.Duration, right.Duration), cmp.Compare(left.parentID, right.parentID),
 		cmp.Compare(left.Service, right.Service), cmp.Compare(left.Name, right.Name),
-		cmp.Compare(left.Peer.Name, right.Peer.Name), cmp.Compare(left.Outcome, right.Outcome))
+		cmp.Compare(left.Peer.Name, right.Peer.Name), cmp.Compare(left.Host, right.Host), cmp.Compare(left.Outcome, right.Outcome))
 }
 
 // compareCopies puts first, among the copies of one span, the one that queries return.

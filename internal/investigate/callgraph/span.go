@@ -94,6 +94,19 @@ func (s *Span) FindField(field semconv.SpanField) (key, text string) {
 	return "", ""
 }
 
+// FindHost returns the first of semconv.AddressKeys that names a host, and that host, or two empty strings.
+func (s *Span) FindHost() (key, host string) {
+	for _, key := range semconv.AddressKeys {
+		value := s.Block.FindColumn(block.AttributePrefix+key, block.String).GetRowBytes(s.Row)
+		if len(value) == 0 {
+			continue
+		} else if host := semconv.ParseHost(string(value)); host != "" {
+			return key, host
+		}
+	}
+	return "", ""
+}
+
 // GetStatusCodes returns the HTTP status and the gRPC code, each 0 if absent.
 func (s *Span) GetStatusCodes() (httpStatus, grpcCode int64) {
 	_, httpText := s.FindField(semconv.FieldHTTPStatus)

@@ -81,6 +81,18 @@ func (t *Timeline) GetOnsetTimes(cell int) model.TimeRange {
 	return t.Cells[cell]
 }
 
+// GetOnsetBounds returns the time in which the onset of shift is credible. A step late in a cell shows only in the next.
+func (t *Timeline) GetOnsetBounds(shift *Shift) model.TimeRange {
+	cells := Interval{shift.Cells.First, max(shift.OnsetCells.End, shift.Cells.First+1)}
+	if !shift.OnsetCells.IsEmpty() {
+		cells.First = min(cells.First, shift.OnsetCells.First)
+	}
+	if first := cells.First; first == shift.Cells.First && first > 0 && t.Cells[first-1].End == t.Cells[first].Start {
+		cells.First--
+	}
+	return t.GetTimes(cells)
+}
+
 // GetSeconds returns the length of one cell.
 func (t *Timeline) GetSeconds(cell int) float64 {
 	return float64(t.Cells[cell].End-t.Cells[cell].Start) / float64(time.Second)

@@ -26,6 +26,7 @@ func (d *detector) examineLatency(spans *stratum) {
 		symptom.Kind, symptom.Unit, symptom.BadRate = Latency, UnitMillis, d.getSpanRate(spans.cells, &shift)/3
 		d.examineEscalation(symptom, d.series, &shift,
 			newDurationSearch(EstimateLevelVariance(spans.cells[:d.Timeline.CurrentStart])))
+		symptom.CanBeNewMix = d.canBeNewMix(spans, &shift)
 		symptom.IsProvisional = shift.Current < getDegradedMillis(shift.Baseline)
 		if d.addSymptom(symptom, shift, requestSeverity) && !symptom.IsProvisional && shift.Evidence >= ClearEvidence {
 			return
@@ -130,6 +131,7 @@ func (d *detector) examineSlowShare(spans *stratum) {
 	shift.Effect = max(riseMillis/(shift.Baseline+degradedMillis), 1)
 	symptom.IsProvisional = shift.Effect == 1 &&
 		(slowShare < outageShare/2 || riseMillis/slowShare < float64(degradedRatio*shift.Baseline)+degradedMillis)
+	symptom.CanBeNewMix = d.canBeNewMix(spans, &shift)
 	shift.CanBeBurst = shift.CanBeBurst && slowShare >= 2*outageShare // A pause of one process delays fewer spans.
 	// The typical duration of the same spans can have a weaker symptom.
 	last := len(d.findings.Symptoms) - 1

@@ -279,13 +279,19 @@ const PriorSpanCount = 2
 // its baseline. Operations without their usual successes, and new ones, are no new mix once they have displaced the
 // usual requests.
 func (d *detector) estimateMixRise(spans *stratum, shift *changepoint.Shift, getSum spanSum) float64 {
+	rise, _ := d.estimateMixRises(spans, shift, getSum)
+	return rise
+}
+
+// estimateMixRises also returns the further rise of a latency by new operations that have displaced the usual requests.
+func (d *detector) estimateMixRises(spans *stratum, shift *changepoint.Shift, getSum spanSum) (rise, displacingRise float64) {
 	if len(spans.operations) == 0 {
-		return 0
+		return 0, 0
 	}
 	all, current := sumField(spans.cells, shift.BaselineCells, getSum), sumField(spans.cells, shift.Cells, getSum)
 	demandRatio := d.measureRateRatio(spans.cells, shift)
 	hasLostSuccesses := spans.Kind != Latency && HaveDisplacedSuccesses(all.GetLevel(), current.GetLevel(), demandRatio)
-	var rise, newRise, newCount float64
+	var newRise, newCount float64
 	for _, operation := range spans.operations {
 		before, after := sumField(operation.Cells, shift.BaselineCells, getSum), sumField(operation.Cells, shift.Cells, getSum)
 		if hasLostSuccesses && !KeepsSuccesses(before, after) {
@@ -296,11 +302,21 @@ func (d *detector) estimateMixRise(spans *stratum, shift *changepoint.Shift, get
 			newRise, newCount = newRise+after.Sum-float64(all.GetLevel()*after.Weight), newCount+after.Weight
 		}
 	}
-	if spans.Kind == Latency && !HaveDisplacedOperations(newCount/current.Weight, demandRatio) &&
-		!hasRetiredOperation(spans, shift) {
+	switch {
+	case spans.Kind != Latency || hasRetiredOperation(spans, shift):
+	case HaveDisplacedOperations(newCount/current.Weight, demandRatio):
+		displacingRise = newRise
+	default:
 		rise += newRise // A new operation can take any time, but should not fail.
 	}
-	return rise / max(current.Weight, 1)
+	return rise / max(current.Weight, 1), displacingRise / max(current.Weight, 1)
+}
+
+// canBeNewMix reports whether new operations have displaced the usual ones during shift, and those are about as fast as before.
+func (d *detector) canBeNewMix(spans *stratum, shift *changepoint.Shift) bool {
+	rise, displacingRise := d.estimateMixRises(spans, shift, getLevelSum)
+	usual, current := sumField(spans.cells, shift.BaselineCells, getLevelSum), sumField(spans.cells, shift.Cells, getLevelSum)
+	return displacingRise > 0 && current.GetLevel()-usual.GetLevel()-rise-displacingRise < levelsPerLog*portable.Log(latencyRatio)/2
 }
 
 // discountSampledMix discounts the part of a metric's mean latency that the operations of the spans, as a sample of

@@ -118,6 +118,9 @@ type Symptom struct {
 	HasFailedCalls bool `cbor:"54,keyasint,omitzero"`
 	// IsAdditional marks Rejections that have come on top of the usual requests, which succeed as before.
 	IsAdditional bool `cbor:"70,keyasint,omitzero"`
+	// CanBeNewMix means that the usual operations are as before, and others have displaced them. A change of the demand
+	// and a release that renames its operations give the same data.
+	CanBeNewMix bool `cbor:"83,keyasint,omitzero"`
 	// IsConfirmedByBacklog marks a silent consumer that counts as Unavailable, but can be slow and have late records.
 	IsConfirmedByBacklog bool `cbor:"-"`
 	// Filter selects the records of a Named share. BadValues are the outcomes that it or a counter's share was found for.
@@ -128,6 +131,8 @@ type Symptom struct {
 	IsDiluted bool                `cbor:"81,keyasint,omitzero"`
 	// Onset, if not empty, is the part of a long first cell in which the shift starts.
 	Onset model.TimeRange `cbor:"-"`
+	// OnsetBounds, if not empty, is the time of OnsetCells on the finest timeline that has shown the shift.
+	OnsetBounds model.TimeRange `cbor:"-"`
 	// BeforeOnset, if known, is the time without a shift that precedes one that began before the current window.
 	BeforeOnset model.TimeRange `cbor:"-"`
 }

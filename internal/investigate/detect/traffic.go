@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -64,11 +65,25 @@ func (d *detector) examineTraffic() {
 	} else if isKnown {
 		drop.LimitEvidence(ComputeMinEvidence(1) + other.Evidence)
 	}
-	symptom.Kind, symptom.IsProvisional = Throughput, !isKnown && d.Summary.Requests[drop.Cells.End-1].Count == 0
+	symptom.Kind, symptom.IsProvisional = Throughput, !isKnown && d.endsInSilence(drop.Cells)
 	// Against a distant baseline, a tenth of the rate can still be the time of day.
 	symptom.NeedsOnset = !drop.HasOnset && drop.Current >= drop.Baseline/10 &&
 		(isPartial || !d.Timeline.IsSameTimeOfDay())
 	d.addSymptom(symptom, ScaleLoss(drop), throughputSeverity)
+}
+
+// endsInSilence reports whether the requests stop in cells. The last cells are also empty by chance if few requests go on.
+func (d *detector) endsInSilence(cells changepoint.Interval) bool {
+	cells.First = min(cells.First+1, cells.End-1) // The first can have requests from before the loss.
+	active := cells
+	for active.End > active.First && d.Summary.Requests[active.End-1].Count == 0 {
+		active.End--
+	}
+	// At a constant rate, all requests are in the active cells with the probability activeShare^requestCount.
+	const minRequestCount = 10
+	requestCount := float64(sumCells(d.Summary.Requests, active).Count)
+	activeShare := d.Timeline.GetDuration(active).Seconds() / d.Timeline.GetDuration(cells).Seconds()
+	return active != cells && (requestCount < minRequestCount || -requestCount*portable.Log(activeShare) > changepoint.MinEvidence)
 }
 
 // scanLoss returns the clearest fall of rates. A long silence that has ended is no level with which remaining requests

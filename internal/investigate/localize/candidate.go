@@ -103,3 +103,11 @@ func (s *Scope) SelectCallers(candidate *Candidate) (callers []string) {
 	}
 	return callers
 }
+
+// CanBeNewMix reports whether the requests of the service of c are only worse because other operations have displaced the
+// usual ones. See detect.Symptom.CanBeNewMix.
+func (c *Candidate) CanBeNewMix() bool {
+	return slices.ContainsFunc(c.Links, func(link Link) bool {
+		return link.CanBeNewMix && link.Service == c.Service && link.Kind == c.GetSymptom().Kind
+	})
+}

@@ -180,7 +180,7 @@ func (r *TraceRequest) resolveOrigin(usual profile, source contribution) Origin 
 	return origin
 }
 
-// findCallee names the target of call by its handler, by its usual handler, or by its peer attribute.
+// findCallee names the target of call by its handler, by its usual handler, by its peer attribute, or by its URL.
 func (r *TraceRequest) findCallee(usual profile, call *callgraph.Span) (name string, isTraced bool) {
 	if callee := r.Callees[call.Peer.Name]; callee.CanHideCalls {
 		return callee.Service, false // A handler is that of its callee, to which it has passed the trace context.
@@ -192,5 +192,6 @@ func (r *TraceRequest) findCallee(usual profile, call *callgraph.Span) (name str
 		return callee, true
 	}
 	callee := r.Callees[call.Peer.Name]
-	return cmp.Or(callee.Service, call.Peer.Name), callee.IsTraced
+	_, host := call.FindHost()
+	return cmp.Or(callee.Service, call.Peer.Name, host), callee.IsTraced
 }

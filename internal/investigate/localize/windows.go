@@ -176,6 +176,14 @@ func (s *Scope) GetOnset(symptom *detect.Symptom) model.TimeRange {
 	return cmp.Or(symptom.Onset, s.Timeline.Cells[symptom.Cells.First])
 }
 
+// GetOnsetBounds returns the time in which the onset of symptom is credible. It contains GetOnset.
+func (s *Scope) GetOnsetBounds(symptom *detect.Symptom) model.TimeRange {
+	if !symptom.Onset.IsEmpty() {
+		return symptom.Onset.Union(symptom.OnsetBounds)
+	}
+	return s.Timeline.GetOnsetBounds(&symptom.Shift)
+}
+
 // roundInward rounds both ends of times to a power of two of minutes that is at most a quarter of its length, if any
 // is.
 func roundInward(times model.TimeRange) model.TimeRange {

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -205,19 +206,35 @@ func getOnsetTime(scope *localize.Scope, symptom *detect.Symptom) int64 {
 	return scope.GetOnset(symptom).Start
 }
 
+// isDatedByCell reports whether the onset of symptom is known only to a cell that is longer than the shortest.
+func isDatedByCell(scope *localize.Scope, symptom *detect.Symptom) bool {
+	onset := scope.GetOnset(symptom)
+	return symptom.HasOnset && onset.End-onset.Start > summary.BucketNanos
+}
+
+// formatOnset returns the result of getOnsetTime, or an interval if that is only the start of a long cell.
+func formatOnset(scope *localize.Scope, symptom *detect.Symptom) string {
+	if isDatedByCell(scope, symptom) {
+		return "a time " + formatBounds(scope.GetOnsetBounds(symptom))
+	}
+	return formatClock(getOnsetTime(scope, symptom))
+}
+
 // describeOnset returns the start of cause.Summary.
 func (p *CausePlan) describeOnset(cause *Cause) string {
 	since := " since "
 	if cause.AlreadyPresent {
 		since = ", already present at "
 	}
-	return describeFault(p.diagnosis) + since + formatClock(cause.Onset.UnixNano()) + "." + p.describeAlternative() +
+	return describeFault(p.diagnosis) + since + formatOnset(p.scope, p.diagnosis.GetSymptom()) + "." + p.describeAlternative() +
 		describeLikelyTrigger(p.diagnosis) + describeDoubt(p.diagnosis)
 }
 
 // describeAlternative returns a space and a sentence if another explanation gives the same data, and otherwise "".
 func (p *CausePlan) describeAlternative() string {
 	switch d := p.diagnosis; {
+	case d.Candidate.CanBeNewMix():
+		return " Its earlier operations are as before, so more demand for the others gives the same data."
 	case d.IsOnlyCoincident && d.Rollout == nil:
 		return " Only the time links this to the flag: it was switched for all requests."
 	case d.IsOnlyCoincident:
@@ -416,47 +433,88 @@ func (p *CausePlan) findPath() []string {
 }
 
 func newEvent(scope *localize.Scope, symptom *detect.Symptom) Event {
-	times, text := scope.Timeline.GetTimes(symptom.Cells), describeSymptom(symptom)
-	if !symptom.IsOngoing {
-		text += ", until " + formatClock(times.End)
+	text := describeSymptom(symptom)
+	if isDatedByCell(scope, symptom) {
+		text += ", from " + formatOnset(scope, symptom)
 	}
+	text += describeEnd(scope, symptom)
 	return Event{Time: model.Time(getOnsetTime(scope, symptom)).UTC(), Service: symptom.Service, Summary: text + "."}
+}
+
+// describeEnd returns a clause with the end of symptom, which can be in its last cell or the next, or "" if it goes on.
+func describeEnd(scope *localize.Scope, symptom *detect.Symptom) string {
+	cells := scope.Timeline.Cells
+	last := cells[symptom.Cells.End-1]
+	switch {
+	case symptom.IsOngoing:
+		return ""
+	case last.End-last.Start <= summary.BucketNanos:
+		return ", until " + formatClock(last.End)
+	case symptom.Cells.End < len(cells) && cells[symptom.Cells.End].Start == last.End:
+		last.End = cells[symptom.Cells.End].End
+	}
+	return ", until a time " + formatBounds(last)
 }
 
 func newRolloutEvent(service string, rollout detect.Rollout) Event {
 	text := fmt.Sprintf("Version %s of %s appears.", rollout.Version, service)
 	if !rollout.HasOnset {
 		text = fmt.Sprintf("Version %s of %s has appeared since the baseline.", rollout.Version, service)
+	} else if rollout.Times.End-rollout.Times.Start > summary.BucketNanos {
+		text = fmt.Sprintf("Version %s of %s appears %s.", rollout.Version, service, formatBounds(rollout.Times))
 	}
 	return Event{Time: model.Time(rollout.Times.Start).UTC(), Service: service, Summary: text}
 }
 
-// listEvents returns the rollouts of the cause, its mechanism, and the worst symptom of each of a few services.
-func (p *CausePlan) listEvents() (events []Event) {
+// listEventSymptoms returns the mechanism of d, and the worst symptom of each of a few services.
+func listEventSymptoms(d *attribution.Diagnosis) (listed []*detect.Symptom) {
 	const maxSymptoms = 6
+	if d.Mechanism != nil {
+		listed = append(listed, d.Mechanism)
+	}
+	var symptoms []*detect.Symptom
+	for _, link := range d.Links {
+		symptoms = append(symptoms, link.Symptom)
+	}
 	isListed := map[string]bool{}
+	for _, symptom := range append(symptoms, d.PossibleEffects...) {
+		isMechanism := d.Mechanism != nil && d.Mechanism.Service == symptom.Service && d.Mechanism.HasSameSeries(symptom)
+		if !isListed[symptom.Service] && len(isListed) < maxSymptoms && !isMechanism {
+			isListed[symptom.Service], listed = true, append(listed, symptom)
+		}
+	}
+	return listed
+}
+
+// ListDatedSymptoms returns the symptoms whose onsets the detailed cause of d prints. They can repeat.
+func ListDatedSymptoms(scope *localize.Scope, d *attribution.Diagnosis) []*detect.Symptom {
+	symptoms := append(listEventSymptoms(d), d.GetSymptom())
+	for _, link := range (&CausePlan{scope: scope, diagnosis: d}).selectImpacts() {
+		symptoms = append(symptoms, link.Symptom)
+	}
+	return symptoms
+}
+
+// listEvents returns the rollouts and the triggers of the cause, and the results of listEventSymptoms.
+func (p *CausePlan) listEvents() (events []Event) {
+	var rollouts []detect.Rollout
 	if service := p.scope.Services[p.diagnosis.Service]; service != nil {
-		for _, rollout := range service.Rollouts {
-			if rollout.HasOnset {
-				events = append(events, newRolloutEvent(service.Service, rollout))
-			}
+		rollouts = service.Rollouts
+	}
+	if blamed := p.diagnosis.Rollout; blamed != nil &&
+		!slices.ContainsFunc(rollouts, func(other detect.Rollout) bool { return other.Version == blamed.Version }) {
+		rollouts = append(slices.Clip(rollouts), *blamed)
+	}
+	for _, rollout := range rollouts {
+		if rollout.HasOnset {
+			events = append(events, newRolloutEvent(p.diagnosis.Service, rollout))
 		}
 	}
 	for _, trigger := range p.diagnosis.Triggers {
 		events = append(events, newChangeEvent(trigger.Service, trigger.Change))
 	}
-	if p.diagnosis.Mechanism != nil {
-		events = append(events, newEvent(p.scope, p.diagnosis.Mechanism))
-	}
-	var symptoms []*detect.Symptom
-	for _, link := range p.diagnosis.Links {
-		symptoms = append(symptoms, link.Symptom)
-	}
-	for _, symptom := range append(symptoms, p.diagnosis.PossibleEffects...) {
-		event := newEvent(p.scope, symptom)
-		if !isListed[symptom.Service] && len(isListed) < maxSymptoms && !slices.Contains(events, event) {
-			isListed[symptom.Service], events = true, append(events, event)
-		}
+	for _, symptom := range listEventSymptoms(p.diagnosis) {
+		events = append(events, newEvent(p.scope, symptom))
 	}
 	slices.SortStableFunc(events, func(left, right Event) int { return left.Time.Compare(right.Time) })
 	return events

@@ -40,6 +40,12 @@ func formatTimes(times model.TimeRange) string {
 	return "from " + start + " to " + strings.TrimPrefix(end, start[:len(time.DateOnly)+1])
 }
 
+// formatBounds describes an instant that is only known to be in times.
+func formatBounds(times model.TimeRange) string {
+	start, end := formatClock(times.Start), formatClock(times.End)
+	return "between " + start + " and " + strings.TrimPrefix(end, start[:len(time.DateOnly)+1])
+}
+
 // measurement is a Figure before its queries have run.
 type measurement struct {
 	figure            Figure

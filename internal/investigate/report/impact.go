@@ -48,8 +48,8 @@ func (p *CausePlan) rankImpacts() []localize.Link {
 	})
 }
 
-// planImpactLinks adds the impact on the investigated service or, without one, on the entry services.
-func (p *CausePlan) planImpactLinks() {
+// selectImpacts returns the impact on the investigated service or, without one, on the entry services.
+func (p *CausePlan) selectImpacts() (links []localize.Link) {
 	var services []string
 	for index, link := range p.rankImpacts() {
 		isOtherEntry := p.scope.Root == "" && isOfRequests(link) && !slices.Contains(services, link.Service) &&
@@ -59,8 +59,15 @@ func (p *CausePlan) planImpactLinks() {
 		if index > 0 && !isOtherEntry && !isRoot || len(services) == maxImpactCount {
 			continue
 		}
+		services, links = append(services, link.Service), append(links, link)
+	}
+	return links
+}
+
+func (p *CausePlan) planImpactLinks() {
+	for index, link := range p.selectImpacts() {
 		impact := p.impact
-		if services = append(services, link.Service); index > 0 {
+		if index > 0 {
 			impact = p.addLatestLevel(link.Symptom, p.planSymptom(link.Symptom))
 		}
 		requests := p.planRequestCount(link.Symptom)

@@ -38,6 +38,8 @@ func (s spanSelection) String() string {
 	}
 	if s.peer.Name != "" {
 		text += " to " + s.peer.Name
+	} else if s.example != nil && s.example.Host != "" {
+		text += " to " + s.example.Host
 	}
 	if s.name != "" {
 		text += " (" + s.name + ")"
@@ -81,6 +83,11 @@ func (s spanSelection) listFilters() []query.Filter {
 	if s.example != nil && s.peer.Name != "" {
 		if key, _ := s.example.FindField(s.peer.Field); key != "" {
 			filters = append(filters, FilterEqual("attr."+key, s.peer.Name))
+		}
+	} else if s.example != nil && s.example.Host != "" {
+		if key, host := s.example.FindHost(); key != "" {
+			pattern := "^([^/]*//)?([^/]*@)?" + regexp.QuoteMeta(strings.ToValidUTF8(host, "")) + "([:/?#]|$)"
+			filters = append(filters, query.Filter{Field: "attr." + key, Op: query.OpRegex, Value: pattern})
 		}
 	}
 	return filters

@@ -176,19 +176,19 @@ func IsLate(entry *coverage.Coverage, endNanos int64) bool {
 // findInconclusiveReason returns the reason, other than coverage, for which the absence of a cause proves nothing, or "".
 func (a *Analysis) findInconclusiveReason() string {
 	if len(a.Unexplained) > 0 {
-		event := newEvent(a.Scope, a.Unexplained[0])
+		text := describeSymptom(a.Unexplained[0]) + describeEnd(a.Scope, a.Unexplained[0]) + "."
 		reason := "No cause has enough evidence in the covered data."
 		if a.Unexplained[0].IsSilence() {
 			reason = "No other service shows whether it is down."
 			if service := a.Unexplained[0].Service; slices.ContainsFunc(a.Coverage, func(entry coverage.Coverage) bool {
 				return entry.Service == service && IsLate(&entry, a.Current.End)
 			}) {
-				event.Summary = "the telemetry of " + service + " has not arrived: its data is late."
+				text = "the telemetry of " + service + " has not arrived: its data is late."
 			}
 		} else if a.Unexplained[0].IsTooRecent {
 			reason = "That is too recent to tell from a burst. Run again in 30 s."
 		}
-		return fmt.Sprintf("From %s, %s %s", formatClock(event.Time.UnixNano()), event.Summary, reason)
+		return fmt.Sprintf("From %s, %s %s", formatOnset(a.Scope, a.Unexplained[0]), text, reason)
 	}
 	if a.Expiry != "" {
 		return a.Expiry + " The other records do not show a cause."
