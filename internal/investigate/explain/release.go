@@ -102,6 +102,8 @@ func (p *proposal) proposeReleasesOf(base *Mechanism) (mechanisms []*Mechanism) 
 		if isMeasured := control == 1 && rollout.Times.Start < p.GetOnset(p.symptom).End+maxLead; isMeasured ||
 			p.symptom.Service == base.Service && p.symptom.GradualVersion == rollout.Version {
 			control, delay, isRefuted = 1, 0, false
+		} else if p.losesCallsDuring(base.Service, &rollout) {
+			control, delay, isRefuted = 0, 0, false
 		}
 		m.Kind, m.Rollout, m.IsOnlyCoincident = attribution.KindRelease, &rollout, control < 1
 		m.Features[parameters.Change]++
@@ -111,6 +113,15 @@ func (p *proposal) proposeReleasesOf(base *Mechanism) (mechanisms []*Mechanism) 
 		mechanisms = append(mechanisms, m)
 	}
 	return mechanisms
+}
+
+// losesCallsDuring reports whether the location has lost its requests while rollout replaced the instances of caller.
+// Such a loss grows with each instance, so its onset can be at any time of the rollout.
+func (p *proposal) losesCallsDuring(caller string, rollout *detect.Rollout) bool {
+	onset := p.GetOnset(p.symptom)
+	return p.symptom.Kind == detect.Throughput && slices.Contains(p.Graph.ListCallers(p.plain.Service), caller) &&
+		rollout.HasOnset && p.symptom.HasOnset && rollout.OthersEnd < rollout.End &&
+		rollout.Times.Start < onset.End+maxLead && onset.Start < rollout.OthersEnd+maxDelay
 }
 
 // compareVersions returns the parameters.Control of a rollout of service.

@@ -42,6 +42,25 @@ func (s *Scope) ConfirmSilences(callPaths []*CallPath) {
 	}
 }
 
+// ConfirmLostRequests takes the end of the spans of a service for that of its requests if a service downstream, which still
+// sends telemetry, has lost requests since that time.
+func (s *Scope) ConfirmLostRequests() {
+	symptoms := s.ListSymptoms()
+	var confirmed []*detect.Symptom
+	for _, silence := range symptoms {
+		if silence.IsSilence() && silence.Signal == model.Traces && !silence.CanBeLate &&
+			slices.ContainsFunc(symptoms, func(loss *detect.Symptom) bool {
+				return loss.Kind == detect.Throughput && !loss.IsProvisional && loss.IsOngoing && s.HaveSameOnset(loss, silence) &&
+					loss.Service != silence.Service && slices.Contains(s.Graph.ListDownstream(silence.Service), loss.Service)
+			}) {
+			confirmed = append(confirmed, silence)
+		}
+	}
+	for _, silence := range confirmed {
+		silence.IsProvisional = false
+	}
+}
+
 // ConfirmOutage turns silence into degradation.
 func ConfirmOutage(silence *detect.Symptom) {
 	const outageSeverity = 0.7

@@ -29,6 +29,13 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 	for _, symptom := range slices.Concat(a.Unexplained, a.Ended) {
 		hasOtherSymptom[symptom.Service] = true
 	}
+	for _, symptom := range a.Unexplained {
+		if symptom.Kind == detect.Throughput { // A caller can have stopped its calls.
+			for _, caller := range a.Scope.Graph.ListCallers(symptom.Service) {
+				hasOtherSymptom[caller] = true
+			}
+		}
+	}
 	for _, result := range a.Bounds {
 		hasOtherSymptom[result.Service] = hasOtherSymptom[result.Service] || len(result.Changes) > 0
 	}
