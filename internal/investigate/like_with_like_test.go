@@ -138,7 +138,7 @@ func TestAShareInMetricsIsComparedByRoute(t *testing.T) {
 	for _, testCase := range []struct {
 		payCount, lookupCount, badShare float64
 		expected                        string
-	}{{300, 300, 0.4, ""}, {300, 300, 0.9, paymentsCause}, {20, 300, 0.4, paymentsCause}} {
+	}{{300, 300, 0.4, ""}, {300, 300, 0.9, paymentsCause}, {20, 300, 0.9, paymentsCause}, {20, 300, 0.4, report.VerdictInconclusive}} {
 		data := newTelemetry()
 		addCounter := func(route, code string, usual, current float64) {
 			labels := blocktest.Row{"name": "http_requests_total", "attr.route": route, "attr.code": code}
@@ -149,7 +149,11 @@ func TestAShareInMetricsIsComparedByRoute(t *testing.T) {
 		addCounter("/pay", "200", 300, testCase.payCount)
 		addCounter("/lookup", "200", 12, testCase.lookupCount*(1-testCase.badShare))
 		addCounter("/lookup", "500", 8, testCase.lookupCount*testCase.badShare)
-		checkCauses(t, data.analyze(t, Request{}), testCase.expected)
+		if result := data.analyze(t, Request{}); testCase.expected == report.VerdictInconclusive {
+			checkInconclusive(t, result) // No route is worse, but one has displaced the other.
+		} else {
+			checkCauses(t, result, testCase.expected)
+		}
 	}
 }
 

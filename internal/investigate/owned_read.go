@@ -25,8 +25,8 @@ type ownedRead[Task, Result any] struct {
 }
 
 var (
-	traceRead    = ownedRead[traceTask, traceResult]{"investigate.trace.1", reader.traceSample}
-	contrastRead = ownedRead[contrastTask, attribution.Contrast]{"investigate.contrast.2", reader.contrastSample}
+	traceRead    = ownedRead[traceTask, traceResult]{"investigate.trace.2", reader.traceSample}
+	contrastRead = ownedRead[contrastTask, attribution.Contrast]{"investigate.contrast.3", reader.contrastSample}
 	queueRead    = ownedRead[queueTask, queueResult]{"investigate.queue.2", reader.joinDeliveries}
 	callsRead    = ownedRead[callsTask, [2][]callgraph.Call]{"investigate.calls.1", reader.findCalls}
 	queryRead    = ownedRead[[]json.RawMessage, [][]query.Row]{"investigate.queries.1", reader.executeQueries}

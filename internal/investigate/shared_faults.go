@@ -157,7 +157,7 @@ type sharedFaultTask struct {
 }
 
 var sharedFaultRead = ownedRead[sharedFaultTask, []*infrastructure.Fault]{
-	"investigate.shared_faults.1", reader.findSharedFaults,
+	"investigate.shared_faults.2", reader.findSharedFaults,
 }
 
 func (r reader) findSharedFaults(ctx context.Context, task sharedFaultTask) (cbor.RawMessage, error) {

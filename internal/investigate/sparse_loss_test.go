@@ -23,3 +23,22 @@ func TestAnEmptyLastCellIsNoStopOfTelemetry(t *testing.T) {
 		}
 	}
 }
+
+// The callee goes silent, and ledger keeps a third of its requests, which enter there.
+func TestAReleaseThatStopsItsCallsIsBlamed(t *testing.T) {
+	t.Parallel()
+	for _, dropsCalls := range []bool{true, false} {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-1800, 0, 3) {
+			hops := []testHop{data.drawHop("shop", 8, 0), data.drawHop("audit", 1, 0), data.drawHop("ledger", 1, 0)}
+			if seconds > -700+25*float64(hops[0].index) {
+				hops[0].version = "v2"
+				hops = hops[:selectValue(dropsCalls, 1, 3)]
+			}
+			if data.addRequest(seconds, hops...); data.IntN(2) == 0 {
+				data.addRequest(seconds, data.drawHop("ledger", 1, 0))
+			}
+		}
+		checkCauses(t, data.analyze(t, Request{}), selectValue(dropsCalls, "shop release map[service.version:v2]", ""))
+	}
+}

@@ -13,6 +13,7 @@ replaces successes at its usual share of failures.
 then states the other reading. Otherwise the verdict is `inconclusive`, and a gap has both readings.
 
 **Test.** `TestDisplacingOperationsAloneAreInconclusive`, which was an expected failure. The renamed operations of
-`TestAHarmlessHypothesisMustPredictTheUsualRequests` now have a new version, because without one they are that test's data.
+`TestAHarmlessHypothesisMustPredictTheUsualRequests` now have a new version, because without one they are that test's data. The displaced route of
+`TestAShareInMetricsIsComparedByRoute` now expects `inconclusive`.
 
 **Cost.** A slow handler under new span names, without a new version or a recorded change, is `inconclusive` instead of a cause.
