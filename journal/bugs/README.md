@@ -9,8 +9,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A new pod on a lagging host adds rows to a complete window](complete-window-ignores-lagging-source.md)
 - [Ends that coverage misses or misdates](ends-that-are-missed.md)
 - [A fact about a pod ends its namesake in another namespace](facts-ignore-namespace.md)
-- [A route that displaces the usual requests is a cause](investigation-displacing-route.md)
-- [One limit stands for all containers of a service](investigation-wrong-resource-limit.md)
+- [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [A late source is listed as current after an empty batch](late-source-is-current-after-empty-batch.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
@@ -21,7 +20,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A label that a query has renamed keeps an erased value](renamed-label-keeps-erased-value.md)
 - [The margins of redundant servers make large instant queries fail](replica-margins-exceed-query-memory.md)
-- [Old events have the time of their cell](report-dates-onset-by-cell.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Rule groups that record one metric name wait for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
@@ -273,7 +271,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [404 responses for deleted data were blamed on the caller](investigation-deleted-data.md)
 - [More requests, or a new mix, were failures in metrics](investigation-demand-is-failures-in-metrics.md)
 - [Sums that hid harm, or showed harm that was not there](investigation-diluted-harm.md)
+- [A route that displaces the usual requests is a cause](investigation-displacing-route.md)
 - [Undocumented conditions hid documented symptoms](investigation-documented-symptom-missed.md)
+- [One empty cell made a loss of requests a stop of telemetry](investigation-empty-last-cell-is-silence.md)
 - [Harm that had ended was a cause](investigation-ended-harm-is-cause.md)
 - [A rolled-back release stayed a cause beside a new fault](investigation-ended-origin-in-current-window.md)
 - [An outage that had ended was the cause now](investigation-ended-outage-is-ongoing.md)
@@ -314,6 +314,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A peer that was last called hours ago made fleet-wide investigations panic](investigation-panic-on-former-peer.md)
 - [A step that half of the requests skip was missed](investigation-partly-skipped-step.md)
 - [The pause between the runs of a job counted as lost requests](investigation-pause-between-job-runs.md)
+- [Failing calls that name their peer only by a URL blame the caller](investigation-peer-named-by-url.md)
 - [Requests that had not ended were lost demand](investigation-pending-requests.md)
 - [Periodic backlogs and memory were causes](investigation-periodic-load.md)
 - [An error flood of a quiet service gave no_anomaly](investigation-quiet-service-error-flood.md)
@@ -348,6 +349,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Windows beyond the data](investigation-window-beyond-data.md)
 - [Figures contradicted the data](investigation-wrong-figures.md)
 - [Impact counts ignored counter resets and unequal sampling](investigation-wrong-impact-counts.md)
+- [One limit stands for all containers of a service](investigation-wrong-resource-limit.md)
 - [Investigations delayed the alerts of other tenants](investigations-starve-alert-rules.md)
 - [Jaeger's dependencies omitted a parent outside the range](jaeger-dependencies-omit-distant-parents.md)
 - [Sampled Jaeger dependencies differed between requests](jaeger-dependencies-vary-under-pin.md)
@@ -529,6 +531,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A replacement counted on a node that had stopped too](replacement-beside-silent-node.md)
 - [The replacement of a closed pod retired a stalled host](replacement-of-closed-instance-replaces-stalled-host.md)
 - [A report that was dated before retention was deleted](report-dated-before-retention.md)
+- [Old events have the time of their cell](report-dates-onset-by-cell.md)
 - [A report kept a value that a pattern had selected by its context](report-keeps-pattern-value.md)
 - [Reports and audit records stored values that a rule selects](report-stores-redacted-value.md)
 - [The impact of a growing failure was that of its first minutes](report-understates-growing-failure.md)
