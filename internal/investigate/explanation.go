@@ -82,7 +82,7 @@ func (a *explanationStage) explainIncidents(
 	}
 	causes, doubtful := explain.SelectCauses(a.scope, incidents, sinceNanos)
 	causes = slices.DeleteFunc(causes, func(cause *attribution.Diagnosis) bool {
-		isUndecided := cause.Candidate.CanBeNewMix() && cause.Rollout == nil && cause.Separator == nil && len(cause.Triggers) == 0
+		isUndecided := cause.CanBeNewMix() && cause.Rollout == nil && cause.Separator == nil && len(cause.Triggers) == 0
 		if isUndecided {
 			a.omissions = append(a.omissions, "The earlier operations of "+cause.Service+" are as before, but slower or less successful "+
 				"ones have displaced them. That is either a change of the demand, or a fault under other names.")

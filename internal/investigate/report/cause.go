@@ -233,7 +233,7 @@ func (p *CausePlan) describeOnset(cause *Cause) string {
 // describeAlternative returns a space and a sentence if another explanation gives the same data, and otherwise "".
 func (p *CausePlan) describeAlternative() string {
 	switch d := p.diagnosis; {
-	case d.Candidate.CanBeNewMix():
+	case d.CanBeNewMix():
 		return " Its earlier operations are as before, so more demand for the others gives the same data."
 	case d.IsOnlyCoincident && d.Rollout == nil:
 		return " Only the time links this to the flag: it was switched for all requests."
