@@ -2,7 +2,10 @@ package ui_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httputil"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -158,9 +161,31 @@ func TestCauseAttributeValueIsComparedWithAllOthers(t *testing.T) {
 			.find((summary) => summary.textContent.includes(text)).querySelector("a").hash.split("?")[1]).get("end")))`)
 }
 
+// failureCounter counts the attempts of investigations that fail. Each can have stored a report before its retry does.
+type failureCounter struct {
+	t     *testing.T
+	count atomic.Int64
+}
+
+func (c *failureCounter) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if request.Method == http.MethodPost && (err != nil || response.StatusCode/100 != 2) {
+		c.count.Add(1)
+		var dump []byte
+		if err == nil {
+			dump, err = httputil.DumpResponse(response, true)
+		}
+		c.t.Logf("an attempt has error=%v response=%s", err, dump)
+	}
+	return response, err
+}
+
 func TestReportsArePagedAndSearched(t *testing.T) {
-	cluster, store := startCluster(t, devcluster.Options{NodeCount: 3}, "")
-	_, err := store.Investigate(t.Context(), client.InvestigationRequest{Service: "R&D-oldest"})
+	cluster, _ := startCluster(t, devcluster.Options{NodeCount: 3}, "")
+	failures := &failureCounter{t: t}
+	store, err := client.New(client.Options{URLs: cluster.ListURLs(), Transport: failures})
+	requireSuccess(t, err)
+	_, err = store.Investigate(t.Context(), client.InvestigationRequest{Service: "R&D-oldest"})
 	requireSuccess(t, err)
 	var group errgroup.Group
 	group.SetLimit(10)
@@ -180,7 +205,7 @@ func TestReportsArePagedAndSearched(t *testing.T) {
 		b.expectCount("tbody tr", 50)
 		b.followLink("a", "Next page")
 	}
-	b.expectText("tbody tr:last-child td", "R&D-oldest") // A retried request can add a report.
+	b.expectText(fmt.Sprintf("tbody tr:last-child:nth-child(-n+%d) td", 1+failures.count.Load()), "R&D-oldest")
 	b.submitForm("Search", map[string]string{"search": "OLDEST r&d"})
 	b.expectText("tr:only-child td", "R&D-oldest")
 	b.submitForm("Search", map[string]string{"search": "created_at"})
