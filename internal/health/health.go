@@ -145,7 +145,7 @@ func (a *assessment) assessNodes(inputs Inputs) {
 			`name, or give it up with "epochstore admin declare-lost".`)
 	a.addProblem(client.SeverityCritical, "node_unreachable", unreachableNames,
 		"Nodes that are up, but that this node cannot reach: %s.",
-		"Check their --advertise-host and certificates, and the network.")
+		"One that has just stopped counts as down within seconds. Otherwise check the network, and their --advertise-host and certificates.")
 	a.addProblem(client.SeverityCritical, "node_failing", failures, "Nodes whose replicas and copies do not count: %s.",
 		"Remove the cause, or replace the node. Other nodes take over after cluster.replacement_delay if they can.")
 	a.addProblem(client.SeverityWarning, "node_degraded", degradations,

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 const (
@@ -168,7 +169,9 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 	var health []*detect.Findings
 	listedServices := names
 	err := admission.CallAll(ctx, func(ctx context.Context) (err error) {
-		health, layout, err = r.readOngoingHealth(ctx, names, windows)
+		if times.Start < r.snapshot.Epoch.SealedAt { // Otherwise windows is before times.
+			health, layout, err = r.readOngoingHealth(ctx, names, windows)
+		}
 		return err
 	}, func(ctx context.Context) (err error) {
 		if len(names) == 0 {
@@ -184,6 +187,9 @@ func (r reader) rankServices(ctx context.Context, names []string, times model.Ti
 	detect.SelectSymptoms(health, max(len(listedServices), len(health)))
 	for _, findings := range health {
 		symptoms[findings.Service] = findings.Symptoms
+	}
+	if len(names) == 0 {
+		delete(symptoms, semconv.ChangeService)
 	}
 	rankOutagesFirst(health)
 	timeline := layout.buildTimeline()

@@ -7,7 +7,7 @@ type Child = Node | string | null | undefined | false | Child[];
 type ViewParameters = Record<string, string | undefined>;
 type TimeWindow = { start: string; end: string };
 
-interface RequestOptions { method?: string; body?: object; key?: string; tenant?: string; outlivesView?: boolean }
+interface RequestOptions { method?: string; body?: object; key?: string; tenant?: string; outlivesView?: boolean; keepalive?: boolean }
 interface Session { has_provider: boolean; user?: string; tenants?: string[]; tenant: string; errors: Record<string, string> }
 interface Filter { field: string; op: string; value?: JSONValue }
 interface Difference {
@@ -87,7 +87,8 @@ interface SnapshotPage {
 }
 interface Problem { severity: string; message: string; action: string }
 interface ClusterStatus {
-  epoch: number; sealed_at: string; pinned_only_bytes: number; snapshots: number;
+  epoch: number; sealed_at: string; pinned_only_bytes: number; snapshots: number; under_replicated: number;
+  object_store?: { versioning: string; awaiting_upload: { bytes: number; files: number } };
   health: { safe: boolean; readable: boolean; writable: boolean; problems: Problem[] };
   awaited_nodes?: { name: string; blocks_catalog: boolean; blocked_shards: number[] | null }[];
   tiers: Record<string, { bytes: number; files: number }>;
@@ -141,7 +142,7 @@ interface IncidentAlert {
 }
 interface IncidentFindings {
   report: string; snapshot: string; summary: string; probability?: number; detail?: string; other_causes?: string[];
-  impact?: string[]; gaps?: string[]; current: TimeWindow; held_until?: string;
+  impact?: string[]; gaps?: string[]; current: TimeWindow; held_until?: string; cause_service?: string;
 }
 interface Incident extends IncidentSummary {
   alerts: IncidentAlert[];

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"go.opentelemetry.io/collector/pdata/plog"
 
 	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 func TestCoveragePagesShowOnePinnedSnapshot(t *testing.T) {
@@ -42,6 +44,21 @@ func TestCoveragePagesShowOnePinnedSnapshot(t *testing.T) {
 	if snapshots, err := store.ListSnapshots(t.Context(), "", 10); err != nil || len(snapshots.Snapshots) != 1 {
 		t.Errorf("snapshots=%v error=%v, expected the pin that keeps the pages", snapshots, err)
 	}
+
+	secondText := b.getText("tbody")
+	b.followLink(".pager a", "First page")
+	b.waitUntil(fmt.Sprintf(`document.querySelector("tbody")?.innerText === %q`, text))
+	for _, expectedText := range []string{secondText, text} {
+		b.waitUntil(`!history.back()`)
+		b.waitUntil(fmt.Sprintf(`document.querySelector("tbody")?.innerText === %q`, expectedText))
+	}
+	b.run(chromedp.Navigate("about:blank"))
+	waittest.WaitForSuccess(t, stepTimeout, func() error {
+		if snapshots, err := store.ListSnapshots(t.Context(), "", 10); err != nil || len(snapshots.Snapshots) > 0 {
+			return fmt.Errorf("snapshots=%v error=%w, expected no pin without the page", snapshots, err)
+		}
+		return nil
+	})
 }
 
 func TestHealthyServiceHasNoAnomalyInTheLast5Minutes(t *testing.T) {

@@ -58,6 +58,13 @@ func TestSignInAndSnapshotRelease(t *testing.T) {
 		b.open(view)
 		b.expectText(".error", "This link is invalid")
 	}
+
+	b.open("access")
+	b.submitForm("Sign in", map[string]string{"key": readKey})
+	b.expectText("header", "Tenant: payments")
+	cluster.Nodes[0].Kill()
+	b.followLink("nav a", "Alerts")
+	b.waitUntil(formatLookup("header button", "Sign out") + " && !" + formatLookup("header a", "Sign in"))
 }
 
 // sendHostLogs sends for 3,000 hosts, of which 5 are 10 minutes late, and for an agent that restarts after round 0.
@@ -125,6 +132,8 @@ func TestClusterViewFollowsFaults(t *testing.T) {
 	b.open("cluster")
 	b.expectCount(".health .good", 3)
 	b.expectText(".age", "Updated")
+	b.expectText(".tiles .card", "Under-replicated0")
+	b.expectText(".tiles .card", "Awaiting upload, 0 files")
 
 	requireSuccess(t, store.SetDraining(t.Context(), cluster.Nodes[2].Name, true))
 	b.followLink("nav a", "Cluster")

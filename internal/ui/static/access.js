@@ -116,9 +116,10 @@ export async function loadSession() {
   if (tenants.length > 0 && !getTenant() && !location.hash.startsWith("#/access")) { // A shared link must name the tenant.
     location.replace(replaceTenant(next, tenants.find((name) => name === localStorage.getItem(tenantStorageName)) ?? tenants[0]));
   }
-  const label = tenant ? `Tenant: ${tenant}` : user ? "Select a tenant" : "Sign in";
+  const hasKey = Boolean(sessionStorage.getItem(keyStorageName));
+  const label = tenant ? `Tenant: ${tenant}` : user ? "Select a tenant" : hasKey ? "Change the key" : "Sign in";
   return [
     user && createBox("user muted", user), createLink(buildLink("access", { next }), label),
-    user ? createSignOutButton() : sessionStorage.getItem(keyStorageName) && createButton("Sign out", forgetKey),
+    user ? createSignOutButton() : hasKey && createButton("Sign out", forgetKey),
   ];
 }

@@ -58,14 +58,14 @@ export async function sendRequest(url, options = {}) {
 
 /** @param {string} url @param {RequestOptions} options @returns {Promise<Response>} */
 export async function sendOnce(url, options) {
-  const { body, method = body ? "POST" : "GET" } = options;
+  const { body, method = body ? "POST" : "GET", keepalive } = options;
   const { key = sessionStorage.getItem(keyStorageName), tenant = getTenant() } = options;
   const headers = new Headers({ "X-Use-Session": "true" });
   if (key) headers.set("Authorization", `Bearer ${encodeHeaderValue(key)}`);
   if (tenant) headers.set("X-Scope-OrgID", encodeHeaderValue(tenant));
   const timeout = AbortSignal.timeout(1000 * requestTimeoutSeconds);
   const signal = options.outlivesView ? timeout : AbortSignal.any([viewController.signal, timeout]);
-  const request = fetch(url, { method, headers, signal, cache: "no-store", body: body && JSON.stringify(body) });
+  const request = fetch(url, { method, headers, signal, keepalive, cache: "no-store", body: body && JSON.stringify(body) });
   const response = await request.catch((cause) => {
     const reason = cause.name === "TimeoutError" ? `did not respond in ${requestTimeoutSeconds} s` : "is unreachable";
     throw new Error(`The node ${location.host} ${reason}. Every node serves this page.`, { cause });

@@ -19,9 +19,12 @@ export function fetchChanges(window, services, snapshot) {
   }).catch(() => null);
 }
 
-/** @param {Promise<Change[] | null>} changes @param {string} service @returns {Promise<Change[] | null>} */
+/**
+ * @param {Promise<Change[] | null>} changes @param {string} service
+ * @returns {Promise<Change[] | null>} Those of service, and those that were recorded for any service.
+ */
 export async function selectChanges(changes, service) {
-  return (await changes)?.filter(({ services }) => services.includes(service)) ?? null;
+  return (await changes)?.filter(({ services }) => services.length === 0 || services.includes(service)) ?? null;
 }
 
 /**

@@ -3,6 +3,7 @@ import { formatQuantity, formatTime, formatTimestamp } from "./format.js";
 
 const margin = { left: 54, right: 6, top: 8, bottom: 18 };
 const minDragPixels = 5;
+const minDatedAxisMillis = 12 * 3_600_000;
 const maxListedSeriesCount = 8;
 /** The tooltip lists up to maxListedChangeCount changes within this distance of the pointer. */
 const markerPixels = 6;
@@ -94,7 +95,7 @@ export class Chart {
         createShape("line", { class: "gridline", x1: margin.left, x2: this.getX(end), y1: y, y2: y }),
         createShape("text", { x: margin.left - 5, y: y + 3, "text-anchor": "end" }, this.formatAxisValue(value)),
         createShape("text", { x: this.getX(time), y: this.getY(this.low) + 14, "text-anchor": anchor },
-          end - start >= 86_400_000 ? timeText.slice(5, 16) : timeText.slice(11)));
+          end - start >= minDatedAxisMillis ? timeText.slice(5, 16) : timeText.slice(11)));
     }
   }
 

@@ -12,7 +12,7 @@ function createTile(label, value, className = "") {
 }
 
 /** @param {ClusterStatus} status @returns {Problem[]} */
-function listProblems({ health, awaited_nodes, nodes }) {
+function listProblems({ health, awaited_nodes, nodes, object_store }) {
   const awaited = (awaited_nodes ?? []).map(({ name, blocks_catalog, blocked_shards }) => {
     const groups = [...(blocks_catalog ? ["catalog"] : []), ...(blocked_shards ?? []).map((id) => `shard ${id}`)];
     return {
@@ -22,7 +22,11 @@ function listProblems({ health, awaited_nodes, nodes }) {
   });
   const drains = nodes.flatMap(({ name, drain_blockers }) => (drain_blockers ?? []).map((action) =>
     ({ severity: "warning", message: `The drain of node ${name} cannot finish.`, action })));
-  return [...awaited, ...health.problems, ...drains];
+  const versioning = object_store?.versioning === "disabled" ? [{
+    severity: "warning", message: "The bucket has no versioning.",
+    action: "Enable it, or a cold object that is deleted or overwritten cannot be restored.",
+  }] : [];
+  return [...awaited, ...health.problems, ...drains, ...versioning];
 }
 
 /** @param {ClusterStatus} status @returns {Child} */
@@ -58,12 +62,15 @@ export function renderCluster() {
     const status = await fetchJSON("admin/status");
     const shardRows = status.shards.map(({ id, leader, voters, cut, flushed_index, reported_at }) =>
       [String(id), leader, voters.join(", "), String(cut), String(flushed_index), formatTime(reported_at)]);
+    const backlog = status.object_store?.awaiting_upload;
     return [
       createNote(`Epoch ${status.epoch}, sealed at ${formatTime(status.sealed_at)}`),
       createHealth(status),
       createBox("tiles",
         ["hot", "warm", "cold"].map((tier) => createTile(
           `${capitalizeText(tier)} tier, ${status.tiers[tier].files} files`, formatBytes(status.tiers[tier].bytes))),
+        backlog && createTile(`Awaiting upload, ${backlog.files} files`, formatBytes(backlog.bytes)),
+        createTile("Under-replicated", String(status.under_replicated)),
         createTile("Pinned snapshots", createLink(buildLink("snapshots"), String(status.snapshots))),
         createTile("Retained only by pins", formatBytes(status.pinned_only_bytes))),
       createCard("Nodes", createNodeTable(status.nodes)),

@@ -1,17 +1,23 @@
 // What distinguishes a selection of records from the others.
 
 import { readWithFallback, sendRequest } from "./api.js";
+import { getAxisRange } from "./chart.js";
 import { createBox, createCard, createElement, createLink, createNote, createTable } from "./dom.js";
-import { formatFilter, formatNumber, formatQuantity, formatTime, formatWindow } from "./format.js";
+import { formatFilter, formatNumber, formatQuantity, formatTime, formatTimestamp, formatWindow } from "./format.js";
 import { createAsyncBox } from "./loading.js";
 
 /**
  * @param {TimeWindow} baseline @param {TimeWindow} window @param {Filter[]} filters
- * @returns {ViewParameters} Those of an explorer that selects window and filters within baseline.
+ * @returns {ViewParameters} Those of an explorer that selects window and filters within baseline. If they select all of
+ * baseline, that is extended by as much earlier time.
  */
 export function buildComparisonParameters(baseline, { start, end }, filters) {
   const selected = filters.length ? JSON.stringify(filters) : "";
-  return { start, end, selected, baseline_start: baseline.start, baseline_end: baseline.end };
+  const [selection, whole] = [{ start, end }, baseline].map(getAxisRange);
+  // A selection has whole seconds.
+  const selectsAll = !selected && selection.start < whole.start + 1000 && selection.end > whole.end - 1000;
+  const baselineStart = selectsAll ? formatTimestamp(2 * selection.start - selection.end) : baseline.start;
+  return { start, end, selected, baseline_start: baselineStart, baseline_end: baseline.end };
 }
 
 /** @param {Filter} filter @returns {string} */

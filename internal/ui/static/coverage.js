@@ -4,41 +4,55 @@ import {
 } from "./dom.js";
 import { formatSeconds, formatTime } from "./format.js";
 import { createField, createForm, createInput, createSelect } from "./forms.js";
-import { buildLink, formatParameters, openLink } from "./links.js";
+import { buildLink, formatParameters, getTenant, openLink } from "./links.js";
 import { createAsyncBox, createLiveBox } from "./loading.js";
 
 const states = ["lagging", "unaccounted", "current", "ended"];
 
-const pinStorageName = "coverage-snapshot";
+/** @type {{id: string, tenant: string} | undefined} The snapshot that this tab has pinned for a listing of several pages. */
+let listingPin;
 
 /** @param {ViewParameters} parameters @returns {Promise<OriginPage>} */
 function fetchOrigins({ search, signal, state, snapshot, cursor }) {
   return fetchJSON(`origins${formatParameters({ search, signal, state, snapshot, cursor, limit: "100" })}`);
 }
 
+function releaseListing() {
+  if (!listingPin) return;
+  const options = { method: "DELETE", tenant: listingPin.tenant, outlivesView: true, keepalive: true };
+  sendRequest(`api/v1/snapshots/${listingPin.id}`, options).catch(() => {}); // It can have expired.
+  listingPin = undefined;
+}
+
+addEventListener("pagehide", releaseListing);
+
 /** @returns {Promise<string>} A new snapshot. It replaces the one that this tab pinned for its last listing. */
 async function pinListing() {
-  const previous = sessionStorage.getItem(pinStorageName);
-  // That one can have expired, or belong to another tenant.
-  if (previous) sendRequest(`api/v1/snapshots/${previous}`, { method: "DELETE" }).catch(() => {});
+  releaseListing();
   /** @type {{id: string}} */
   const { id } = await fetchJSON("snapshots", {});
-  sessionStorage.setItem(pinStorageName, id);
+  listingPin = { id, tenant: getTenant() };
   return id;
 }
 
-/** @param {ViewParameters} parameters @returns {Promise<OriginPage>} */
-async function fetchFirstPage(parameters) {
-  const page = await readWithFallback(parameters.snapshot, (snapshot) => fetchOrigins({ ...parameters, snapshot }));
-  if (!page.next_cursor || parameters.snapshot) return page;
-  // The order differs between epochs, so all pages need one snapshot. Without a pin, a cursor lasts for 2 minutes.
-  return pinListing().then((snapshot) => fetchOrigins({ ...parameters, snapshot }), () => page);
+/** @param {ViewParameters} filters @param {string} [pin] @returns {Promise<OriginPage & {pin?: string}>} */
+async function fetchFirstPage(filters, pin) {
+  if (!pin || pin !== listingPin?.id) {
+    const page = await readWithFallback(filters.snapshot, (snapshot) => fetchOrigins({ ...filters, snapshot }));
+    if (!page.next_cursor || filters.snapshot) return page;
+    // The order differs between epochs, so all pages need one snapshot. Without a pin, a cursor lasts for 2 minutes.
+    if (!(pin = await pinListing().catch(() => undefined))) return page;
+    history.replaceState(null, "", buildLink("coverage", { ...filters, pin })); // The browser's Back returns to it.
+  }
+  return { ...await readWithFallback(pin, (snapshot) => fetchOrigins({ ...filters, snapshot })), pin };
 }
 
 /** @param {ViewParameters} parameters @returns {Promise<Child>} A listing, which refreshes only if it has one page. */
-async function loadOrigins({ search, signal, state, snapshot, cursor }) {
+async function loadOrigins({ search, signal, state, snapshot, cursor, pin }) {
   const filters = { search, signal, state, snapshot };
-  const page = await (cursor ? fetchOrigins({ search, signal, state, cursor }) : fetchFirstPage(filters)).catch((error) => {
+  const request = cursor
+    ? fetchOrigins({ search, signal, state, cursor }).then((next) => ({ ...next, pin })) : fetchFirstPage(filters, pin);
+  const page = await request.catch((error) => {
     if (!cursor || !(error instanceof APIError) || ![404, 410].includes(error.status)) throw error;
   });
   const restart = createLink(buildLink("coverage", { search, signal, state }), "List the newest state");
@@ -53,7 +67,7 @@ async function loadOrigins({ search, signal, state, snapshot, cursor }) {
   });
 }
 
-/** @param {OriginPage} page @param {ViewParameters} filters @param {string} [cursor] @returns {Child} */
+/** @param {OriginPage & {pin?: string}} page @param {ViewParameters} filters @param {string} [cursor] @returns {Child} */
 function createListing(page, filters, cursor) {
   const headings = ["Instance", "Service", "Signal", "State", "Delay", "Covered through", "Watermark"];
   return [
@@ -65,8 +79,8 @@ function createListing(page, filters, cursor) {
       origin.watermark_kind,
     ]), "No instance matches.")),
     createPager({
-      "First page": cursor && buildLink("coverage", filters),
-      "Next page": page.next_cursor && buildLink("coverage", { ...filters, cursor: page.next_cursor }),
+      "First page": cursor && buildLink("coverage", { ...filters, pin: page.pin }),
+      "Next page": page.next_cursor && buildLink("coverage", { ...filters, pin: page.pin, cursor: page.next_cursor }),
     }),
   ];
 }

@@ -110,7 +110,7 @@ export function createEvidence(report, cause, { signal, summary, query, rows }) 
     openLink(buildExplorerLink(selection, breakdown, buildComparisonParameters(selection, selectedWindow, filters)));
   details.addEventListener("toggle", () => appendChild(details, [
     query.aggregates
-      ? createPanels(selection, breakdown, { onset: getOnset(cause), onSelect })
+      ? createPanels(selection, breakdown, { onset: getOnset(cause), onSelect }, `No record matches in ${formatWindow(window)}.`)
       : createRecordTable(query, /** @type {RecordRow[]} */ (rows)),
     createElement("details", {}, createElement("summary", { className: "muted" }, "Stored query and rows"),
       createNote(formatWindow(query)),

@@ -166,12 +166,28 @@ class Explorer {
       this.buildLink({ start, end, ...withoutComparison }));
   }
 
+  /**
+   * @param {TimeWindow} window
+   * @returns {Promise<Filter | undefined>} If the search is the ID of a trace that has records in window, their filter.
+   */
+  async findTraceFilter(window) {
+    const { search = "", snapshot } = this.parameters;
+    if (!traceIDPattern.test(search)) return undefined;
+    const filter = { field: "trace_id", op: "=", value: search };
+    const { rows } = await runQuery({ signal: this.signal, snapshot, filter: [filter], ...window, limit: 1 });
+    return rows.length > 0 ? filter : undefined;
+  }
+
   /** @returns {Promise<Child>} */
   async loadResults() {
     const { signal, parameters } = this;
     const { snapshot, group = "", cause, counter } = parameters;
-    const filter = [...listFormFilters(signal, parameters), ...this.filters];
-    const selection = { signal, snapshot, filter: [...filter, ...this.selectedFilters], ...(await resolveWindow(parameters)) };
+    const range = await resolveWindow(parameters);
+    const traceFilter = await this.findTraceFilter(range);
+    const formFilters = traceFilter
+      ? [...listFormFilters(signal, { ...parameters, search: "" }), traceFilter] : listFormFilters(signal, parameters);
+    const filter = [...formFilters, ...this.filters];
+    const selection = { signal, snapshot, filter: [...filter, ...this.selectedFilters], ...range };
     if (signal === "metrics" && !filter.some(({ field }) => field === "name")) return this.loadMetricNames(selection);
     const isCounter = counter ? counter === "true" : undefined;
     const breakdown = { fields: splitFields(group), causeValue: cause, isCounter };
@@ -181,6 +197,8 @@ class Explorer {
     const onSelect = (window, filters) =>
       openLink(this.buildLink({ filter: ownFilters, ...buildComparisonParameters(selection, window, filters) }));
     return [
+      traceFilter && createNote("These are the records of that trace. ",
+        createLink(this.buildLink({ search: `"${parameters.search}"` }), "Search for its ID as text")),
       signal !== "metrics" && this.createComparisonOrLink({ ...selection, filter }),
       createPanels(selection, breakdown, { changes, onSelect }),
       createAsyncBox(() => this.loadRecords(selection)),

@@ -32,7 +32,9 @@ export function buildFilter(field, op, literal) {
 /** @param {Signal} signal @param {ViewParameters} parameters @returns {Filter[]} Those of the form's fields. */
 export function listFormFilters(signal, { service, severity, status, min_duration, name, search = "" }) {
   if (Number(min_duration)) throw new InputError({ min_duration: `expected a unit, as in ${min_duration}ms` });
-  const terms = [...search.matchAll(/"([^"]+)"|\S+/g)].map(([word, phrase]) => phrase ?? word);
+  // A quotation mark without a partner is no part of its word.
+  const terms = [...search.matchAll(/["“”„]([^"“”„]+)["“”„]|\S+/g)]
+    .map(([word, phrase]) => phrase ?? (word.replace(/^["“”„]+|["“”„]+$/g, "") || word));
   return [
     { field: "service", op: "=", value: service }, { field: "severity", op: ">=", value: severity },
     { field: "status", op: "=", value: status }, { field: "duration_ns", op: ">=", value: min_duration },

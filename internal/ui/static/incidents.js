@@ -1,16 +1,18 @@
 import { downloadFile, fetchJSON, InputError, sendRequest } from "./api.js";
+import { fetchChanges } from "./changes.js";
 import {
   createBadge, createBox, createButton, createCard, createElement, createLink, createNote, createPager, createSection,
   createTable, createToolbar,
 } from "./dom.js";
 import { attachDraft } from "./drafts.js";
-import { formatQuantity, formatTime } from "./format.js";
+import { formatQuantity, formatTime, formatTimestamp } from "./format.js";
 import { createField, createForm, createInput, createSelect } from "./forms.js";
 import { buildLink, formatParameters, getTenant } from "./links.js";
 import { createAsyncBox, createLiveBox } from "./loading.js";
 
 const pageSize = 50;
 const authorStorageName = "author";
+const changeService = "epochstore-changes";
 
 /** @param {string} [before] @returns {Promise<IncidentSummary[]>} */
 async function fetchIncidents(before) {
@@ -114,8 +116,32 @@ function createCause({ confirmed_cause, findings, other_findings = [], held_snap
       createHoldNote(held_snapshot, held_until));
 }
 
-/** @param {string} id @returns {Promise<Child>} */
-async function loadIncident(id) {
+/** @param {Incident} incident @returns {Promise<Change[] | null>} Those of its services while it has been open. */
+function fetchIncidentChanges({ status, created_at, alerts, earlier_alerts = [], findings, other_findings = [], timeline }) {
+  const episodes = [...earlier_alerts, ...alerts];
+  const start = Math.min(Date.parse(created_at), ...episodes.map(({ starts_at }) => Date.parse(starts_at)));
+  // The browser's clock can be behind that of the cluster.
+  const end = status === "open" ? Date.now() + 3_600_000 : Math.max(start, ...timeline.map(({ time }) => Date.parse(time))) + 1;
+  const services = [...episodes.map(({ service }) => service), ...[findings, ...other_findings].map((other) => other?.cause_service)];
+  // Without any service, the request would list the changes of all.
+  return fetchChanges({ start: formatTimestamp(start), end: formatTimestamp(end) },
+    [...new Set([changeService, ...services.flatMap((service) => service || [])])], undefined);
+}
+
+/** @param {Incident} incident @param {Change[] | null} changes @returns {HTMLElement} */
+function createTimeline({ timeline }, changes) {
+  const changeEvents = (changes ?? []).map(({ time, summary }) => ({ time, author: "", text: summary }));
+  const events = [...timeline, ...changeEvents].sort((left, right) => Date.parse(left.time) - Date.parse(right.time));
+  return createCard("Timeline", !changes && createNote("Changes are unavailable."), events.map(({ time, author, text }) =>
+    createBox("event", createElement("time", { className: "muted" }, formatTime(time)),
+      createElement("span", {}, author && createElement("strong", {}, `${author}: `), text))));
+}
+
+/**
+ * @param {string} id @param {{changes: Change[] | null}} known The page shows these until it has fetched the changes again.
+ * @returns {Promise<Child>}
+ */
+async function loadIncident(id, known) {
   /** @type {Incident} */
   const incident = await fetchJSON(`incidents/${encodeURIComponent(id)}`);
   const exportPage = () => downloadFile(`incidents/${incident.id}/markdown`, `incident-${incident.id}.md`).catch(alert);
@@ -129,6 +155,11 @@ async function loadIncident(id) {
     createLink(buildLink(`investigations/${encodeURIComponent(report.id)}`), formatTime(report.added_at)),
     report.service ?? "all", createBadge(report.verdict),
   ]);
+  const timeline = createTimeline(incident, known.changes);
+  fetchIncidentChanges(incident).then((changes) => {
+    known.changes = changes;
+    timeline.replaceChildren(...createTimeline(incident, changes).childNodes);
+  });
   return createBox("incidents",
     createToolbar(`Incident ${incident.id}: ${incident.title}`, createBadge(incident.status),
       createButton("Export Markdown", exportPage)),
@@ -138,9 +169,7 @@ async function loadIncident(id) {
     alerts.length > 0 &&
       createCard("Alerts", createTable(["Since", "Alert", "Service", "State", "Summary", "Cause"], alerts)),
     reports.length > 0 && createCard("Reports", createTable(["Added", "Service", "Verdict"], reports)),
-    createCard("Timeline", incident.timeline.map(({ time, author, text }) => createBox("event",
-      createElement("time", { className: "muted" }, formatTime(time)),
-      createElement("span", {}, author && createElement("strong", {}, `${author}: `), text)))));
+    timeline);
 }
 
 /** @param {string} id @returns {Child} The form is outside of the live box, whose refresh would discard a draft. */
@@ -155,5 +184,6 @@ export function renderIncident(id) {
       { "": "unchanged", "1d": "for 1 day", "7d": "for 7 days", "30d": "for 30 days", "0s": "no longer" })),
     createField("Status", createSelect("status", {}, { "": "unchanged", open: "open", closed: "closed" })),
   ];
-  return [createLiveBox(() => loadIncident(id)), createBox("card incidents", createUpdateForm(fields, "Update", { id }))];
+  const known = { changes: [] };
+  return [createLiveBox(() => loadIncident(id, known)), createBox("card incidents", createUpdateForm(fields, "Update", { id }))];
 }

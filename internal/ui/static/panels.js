@@ -8,17 +8,28 @@ import { fetchPanels } from "./series.js";
 const colorCount = 8;
 
 /**
- * Orders groups with those of causeValue first, in red, and the others by their peak.
- * @param {GroupSeries[]} groups @param {string | undefined} causeValue @returns {ChartSeries[]}
+ * @param {GroupSeries[]} groups @param {string | undefined} causeValue
+ * @returns {{label: string, points: Point[], isCause: boolean}[]} Those of causeValue, and then the others by their peak.
  */
-function styleGroups(groups, causeValue) {
+function rankGroups(groups, causeValue) {
   return groups.map(({ label, values, points }) => ({
     label, points, isCause: Boolean(causeValue) && values.some((value) => value === causeValue),
     peak: Math.max(0, ...points.map(([, value]) => value ?? 0)),
-  })).sort((left, right) => Number(right.isCause) - Number(left.isCause) || right.peak - left.peak)
-    .map(({ label, points, isCause }, index) => (isCause
-      ? { label: `${label} (cause)`, points, style: "cause-series" }
-      : { label, points, style: index < colorCount ? `series-${index}` : "other" }));
+  })).sort((left, right) => Number(right.isCause) - Number(left.isCause) || right.peak - left.peak);
+}
+
+/**
+ * Gives a group one colour in all panels: red for causeValue, and another for the first groups of each panel.
+ * @param {GroupSeries[][]} panelGroups @param {string | undefined} causeValue @returns {ChartSeries[][]}
+ */
+function styleGroups(panelGroups, causeValue) {
+  const rankings = panelGroups.map((groups) => rankGroups(groups, causeValue));
+  const candidates = rankings.flatMap((ranking) => ranking.filter(({ isCause }) => !isCause).map(({ label }, rank) => ({ label, rank })))
+    .sort((left, right) => left.rank - right.rank);
+  const coloredLabels = [...new Set(candidates.map(({ label }) => label))].slice(0, colorCount).sort();
+  return rankings.map((ranking) => ranking.map(({ label, points, isCause }) => (isCause
+    ? { label: `${label} (cause)`, points, style: "cause-series" }
+    : { label, points, style: coloredLabels.includes(label) ? `series-${coloredLabels.indexOf(label)}` : "other" })));
 }
 
 /**
@@ -44,17 +55,19 @@ async function fetchComparison(selection, breakdown) {
 }
 
 /**
- * @param {Query} selection @param {Breakdown} breakdown @param {Partial<ChartOptions>} options
+ * @param {Query} selection @param {Breakdown} breakdown @param {Partial<ChartOptions>} options @param {string} [emptyMessage]
  * @returns {HTMLElement} The charts of the records in selection.
  */
-export function createPanels(selection, breakdown, options) {
+export function createPanels(selection, breakdown, options, emptyMessage) {
   return createAsyncBox(async () => {
     const panels = await fetchComparison(selection, breakdown);
-    return createBox("grid panels", panels.map(({ title, unit, groups }) => {
-      const labelled = breakdown.fields.length ? groups : groups.map((group) => ({ ...group, label: title }));
-      const series = styleGroups(labelled, breakdown.causeValue);
+    const styledGroups = styleGroups(panels.map(({ groups }) => groups), breakdown.causeValue);
+    const charts = panels.map(({ title, unit }, index) => {
+      const series = styledGroups[index].map((group) => (breakdown.fields.length ? group : { ...group, label: title }));
       const hasPoints = series.some(({ points }) => points.length > 0);
       return hasPoints && createChart({ title, unit, series, ...getAxisRange(selection), ...options });
-    }), selection.signal === "traces" && Boolean(selection.filter?.length) && createHeatmap(selection, options));
+    });
+    if (panels.every(({ groups }) => groups.length === 0)) return emptyMessage && createBox("state empty", emptyMessage);
+    return createBox("grid panels", charts, selection.signal === "traces" && Boolean(selection.filter?.length) && createHeatmap(selection, options));
   });
 }

@@ -27,10 +27,21 @@ function getDeliveredWindow(window, series) {
   return { ...window, end: formatTimestamp(end) };
 }
 
-/** @param {TimeWindow} window @returns {TimeWindow} Its last minute in whole steps of 10 s. */
+/** @param {TimeWindow} window @returns {TimeWindow} The whole steps of 10 s in its last minute. It can be empty. */
 function getLastMinute(window) {
   const end = Math.floor(Date.parse(window.end) / 10_000) * 10_000;
-  return { start: formatTimestamp(end - 60_000), end: formatTimestamp(end) };
+  const start = Math.max(end - 60_000, Math.ceil(Date.parse(window.start) / 10_000) * 10_000);
+  return { start: formatTimestamp(Math.min(start, end)), end: formatTimestamp(end) };
+}
+
+/**
+ * @param {RecentOverview[]} recents @param {string} service @param {Measure} measure @param {TimeWindow} window
+ * @returns {number | null} The value in the last minute of window.
+ */
+function getRecentValue(recents, service, measure, window) {
+  const recent = recents.find((other) => other.window.end === getLastMinute(window).end);
+  const series = recent?.overview.services.find((other) => other.service === service);
+  return recent ? evaluateMeasure(recent.overview, series, measure, recent.window).meanValue : null;
 }
 
 /**
@@ -42,20 +53,22 @@ function getLastMinute(window) {
 function createServiceCard(overview, series, window, range, recents, changes, usage) {
   const { service, symptoms } = series;
   const deliveredWindow = getDeliveredWindow(window, series);
-  const [recent] = recents.filter((other) => other.window.end === getLastMinute(deliveredWindow).end);
   const endsNow = !series.late_since && Date.parse(window.end) >= getNewestTime(overview);
-  const recentSeries = recent.overview.services.find((other) => other.service === service);
   const hasRequests = series.requests.some(Boolean) || symptoms.some(({ kind }) => kind === "throughput");
   const chartedMeasures = hasRequests ? measures.filter(({ title }) => title !== "Logs") : measures.slice(3);
   const charts = chartedMeasures.map((measure) => {
-    const { points } = evaluateMeasure(overview, series, measure, deliveredWindow, endsNow);
-    const recentValue = evaluateMeasure(recent.overview, recentSeries, measure, recent.window).meanValue;
+    const [deliveredValue, newestValue] = [deliveredWindow, window].map((times) => getRecentValue(recents, service, measure, times));
+    // The records that have arrived give a ratio of their own, but only a lower bound of a rate.
+    const isPartial = Boolean(series.late_since) && newestValue !== null &&
+      (deliveredValue === null || measure.unit !== "1/s" || newestValue > deliveredValue);
+    const recentValue = isPartial ? newestValue : deliveredValue;
+    const { points } = evaluateMeasure(overview, series, measure, isPartial ? window : deliveredWindow, endsNow);
     const isHarmed = symptoms.some(({ kind }) => kind === measure.symptomKind);
     return createChart({
       ...measure, ...getAxisRange(window), onset: symptoms[0] && Date.parse(symptoms[0].onset),
       uncoveredFrom: series.late_since ? Date.parse(series.late_since) : undefined,
       changes: selectChanges(changes, service),
-      figure: recentValue === null ? "no data" : formatQuantity(recentValue, measure.unit),
+      figure: recentValue === null ? "no data" : `${formatQuantity(recentValue, measure.unit)}${isPartial ? " (partial)" : ""}`,
       series: [{ label: measure.title, style: isHarmed ? "harmed" : "series-0", points }],
       onSelect: (selection) => openLink(buildLink("investigate", { service, ...selection })),
     });
@@ -83,16 +96,18 @@ async function resolveOverviewWindow(values) {
 }
 
 /**
- * Returns the last delivered minute of window for each service of overview, with one request for each distinct minute.
+ * Returns the last minute of window, and the last delivered one, for each service of overview, with one request for each
+ * distinct minute.
  * @param {Overview} overview @param {TimeWindow} window @returns {Promise<RecentOverview[]>}
  */
 function fetchRecentOverviews(overview, window) {
   const ends = overview.services.map((series) => getLastMinute(getDeliveredWindow(window, series)).end);
-  return Promise.all([...new Set(ends)].map(async (end) => {
-    const lastMinute = getLastMinute({ ...window, end });
+  const newestEnd = getLastMinute(window).end;
+  const minutes = [...new Set([newestEnd, ...ends])].map((end) => getLastMinute({ ...window, end }));
+  return Promise.all(minutes.filter(({ start, end }) => start !== end).map(async (lastMinute) => {
     const parameters = new URLSearchParams({ ...lastMinute, step: "10s", snapshot: overview.snapshot });
     for (const [index, { service }] of overview.services.entries()) {
-      if (ends[index] === end) parameters.append("service", service);
+      if ([newestEnd, ends[index]].includes(lastMinute.end)) parameters.append("service", service);
     }
     return { window: lastMinute, overview: await fetchJSON(`services?${parameters}`) };
   }));
@@ -108,7 +123,9 @@ async function loadServices(parameters) {
     return createBox("state empty", `No matching service has data in ${formatWindow(window)}. ${overview.expired ?? ""}`.trim());
   }
   const offset = Number(parameters.offset ?? 0);
-  const chartWindow = { ...window, end: formatTimestamp(Math.min(Date.parse(window.end), getNewestTime(overview))) };
+  const isAfterNewest = Date.parse(window.start) >= getNewestTime(overview);
+  const chartWindow = isAfterNewest
+    ? window : { ...window, end: formatTimestamp(Math.min(Date.parse(window.end), getNewestTime(overview))) };
   const changes = fetchChanges(chartWindow, services.map(({ service }) => service), overview.snapshot);
   const usage = fetchUsage(services.map(({ service }) => service));
   const recents = await fetchRecentOverviews(overview, chartWindow);
@@ -116,7 +133,7 @@ async function loadServices(parameters) {
   const buildPageLink = (pageOffset) => buildLink("services", { ...parameters, offset: `${Math.max(0, pageOffset)}` });
   return [
     createNote(createElement("strong", {}, `${unhealthyCount} unhealthy of ${serviceCount}.`),
-      " Figures are of the last minute of the range whose data has arrived. Drag over a chart to investigate that time."),
+      " Figures are of the last minute of the range whose data has arrived, unless they are partial. Drag over a chart to investigate that time."),
     overview.expired && createNote(createElement("strong", {}, overview.expired), " Charts and symptoms lack them."),
     services.map((series) => createServiceCard(overview, series, chartWindow, { start, end }, recents, changes, usage)),
     createPager({

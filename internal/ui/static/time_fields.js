@@ -2,11 +2,12 @@
 
 import { InputError, validateInput } from "./api.js";
 import { createButton, createElement } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatTime, formatTimestamp } from "./format.js";
 import { createField, createInput, createSelect } from "./forms.js";
 import { formatParameters } from "./links.js";
 
-export const defaultStart = "-15m";
+const defaultRangeMinutes = 15;
+export const defaultStart = `-${defaultRangeMinutes}m`;
 const presets = ["5m", "15m", "1h", "6h", "24h", "7d"];
 
 /** @param {ViewParameters} texts By field name. @returns {Promise<Record<string, string>>} RFC 3339 times. */
@@ -21,9 +22,10 @@ function convertToOffset(text) {
 
 /** @param {ViewParameters} values @returns {Promise<TimeWindow>} */
 export async function resolveWindow(values) {
-  const { start, end } = await resolveTimes({
-    start: convertToOffset(values.start || defaultStart), end: convertToOffset(values.end || "now"),
+  const { start: givenStart, end } = await resolveTimes({
+    start: values.start && convertToOffset(values.start), end: convertToOffset(values.end || "now"),
   });
+  const start = givenStart ?? formatTimestamp(Date.parse(end) - 60_000 * defaultRangeMinutes);
   if (Date.parse(start) >= Date.parse(end)) {
     throw new InputError({ start: `start=${formatTime(start)} must be before end=${formatTime(end)}` });
   }
