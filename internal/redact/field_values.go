@@ -116,6 +116,7 @@ func (s *layerScan) findValue(start int, isJSON bool) (value byteRange, end int)
 		}
 		end, isClosed := findClosingQuote(text, quoteOffset+1, text[quoteOffset])
 		if isClosed {
+			end = skipApostrophes(text, end)
 			return byteRange{quoteOffset + 1, end}, end + 1
 		}
 		end = findLineEnd(text, start)
@@ -143,6 +144,27 @@ func (s *layerScan) findValue(start int, isJSON bool) (value byteRange, end int)
 	}
 	wordEnd := s.findWordEnd(operatorEnd, end)
 	return byteRange{start, end + len(trimClosingBrackets(text[end:wordEnd]))}, wordEnd
+}
+
+// skipApostrophes returns the quote that closes a value whose first one is at end. An apostrophe, which SQL doubles,
+// precedes a letter, and a closing quote does not.
+func skipApostrophes(text []byte, end int) int {
+	for candidate := end; text[end] == '\''; {
+		next := candidate + 1
+		if next < len(text) && text[next] == '\'' {
+			next++
+		}
+		if next == len(text) || !isLetter(text[next]) && text[next] < utf8.RuneSelf {
+			return candidate
+		}
+		rest := text[next:min(next+maxContextBytes, len(text))]
+		distance := bytes.IndexAny(rest, "'=\n") // After an equals sign, a quote opens another value.
+		if distance < 0 || rest[distance] != '\'' {
+			break
+		}
+		candidate = next + distance
+	}
+	return end
 }
 
 // findWordEnd returns the end, at or after offset, of the value without quotation marks at start.

@@ -91,9 +91,9 @@ type layerScan struct {
 	*layer
 	firstFrame int
 	key        fieldKey // The last one.
-	// The escapes outside strings before backslashEnd and percentEnd have been scanned.
-	backslashEnd, percentEnd int
-	quotations               quotationState
+	// The escapes outside strings before backslashEnd, percentEnd and doubledQuoteEnd have been scanned.
+	backslashEnd, percentEnd, doubledQuoteEnd int
+	quotations                                quotationState
 }
 
 func (f *fieldScanner) scan(current *layer) {
@@ -132,6 +132,7 @@ func (s *layerScan) scanSyntax(offset int) int {
 	case ',':
 		s.scanArrayElement(offset + 1)
 	case '"', '\'':
+		s.scanDoubledQuotes(offset)
 		if end := skipSpacesBackward(s.text, offset); offset == 0 || offset == s.key.valueStart ||
 			isInContainer && strings.IndexByte("{[,", s.text[end-1]) >= 0 {
 			return s.scanString(offset)
@@ -151,6 +152,22 @@ func (s *layerScan) scanSyntax(offset int) int {
 		}
 	}
 	return offset + 1
+}
+
+// scanDoubledQuotes scans the field of CSV in which offset starts a key of JSON, as in "{""key"": 1}".
+func (s *layerScan) scanDoubledQuotes(offset int) {
+	text := s.text
+	if offset < s.doubledQuoteEnd || offset+2 >= len(text) || text[offset] != '"' || text[offset+1] != '"' || !isKeyByte(text[offset+2]) {
+		return
+	}
+	start, end := s.doubledQuoteEnd+bytes.LastIndexByte(text[s.doubledQuoteEnd:offset], '"')+1, offset
+	for ; end < len(text) && (text[end] != '"' || bytes.HasPrefix(text[end:], []byte(`""`))); end++ {
+		if text[end] == '"' {
+			end++
+		}
+	}
+	s.doubledQuoteEnd = end
+	s.scanLayer(nil, s.decodeDoubledQuotes, byteRange{start, end})
 }
 
 func (s *layerScan) findWordStart(offset int) int {
@@ -272,12 +289,23 @@ func (s *layerScan) isHashEntry(keyEnd, operator int) bool {
 		valueStart < len(s.text) && (s.text[valueStart] == '"' || s.text[valueStart] == '\'')
 }
 
-// scanField reads "key": value, "key"=>value, :key=>value or key=value.
+// isSpacedValue reports whether "key = value" has a literal at valueStart. In SQL, an unquoted word is a column or a
+// parameter, so one counts only in braces, as in a record of C#, or in a line that starts with its key.
+func (s *layerScan) isSpacedValue(keyEnd, valueStart int) bool {
+	if valueStart == len(s.text) || bytes.IndexByte(s.text[keyEnd:valueStart], '\n') >= 0 {
+		return false
+	}
+	first, keyStart := s.text[valueStart], s.findKeyStart(keyEnd+1)
+	return first == '"' || first == '\'' || isDigit(first) || (isLetter(first) || first == '+' || first >= utf8.RuneSelf) &&
+		(len(s.frames) > s.firstFrame || keyStart == 0 || s.text[keyStart-1] == '\n')
+}
+
+// scanField reads "key": value, "key"=>value, :key=>value, key=value or key = value.
 func (s *layerScan) scanField(operator int) int {
 	text, keyEnd := s.text, skipSpacesBackward(s.text, operator)
 	var keyIndex int
 	switch isArrow := bytes.HasPrefix(text[operator:], []byte("=>")); {
-	case keyEnd > 1 && text[keyEnd-2] == '\\' && text[keyEnd-1] == '"': // It belongs to a decoded layer.
+	case keyEnd > 1 && text[keyEnd-1] == '"' && (text[keyEnd-2] == '\\' || operator < s.doubledQuoteEnd): // It belongs to a decoded layer.
 		return operator + 1
 	case keyEnd > 1 && (text[keyEnd-1] == '"' || text[keyEnd-1] == '\'') && (text[operator] == ':' || isArrow):
 		keyStart := bytes.LastIndexByte(text[:keyEnd-1], text[keyEnd-1]) + 1
@@ -289,6 +317,11 @@ func (s *layerScan) scanField(operator int) int {
 	case isArrow && s.isHashEntry(keyEnd, operator):
 		s.key = fieldKey{readAssignedKey(text[:keyEnd]), skipSpaces(text, operator+len("=>")), true}
 		keyIndex = s.findPath(s.key.text)
+	case text[operator] == '=' && keyEnd < operator && !s.isProse:
+		s.key = fieldKey{readAssignedKey(text[:keyEnd]), skipSpaces(text, operator+1), false}
+		if keyIndex = s.findEnclosingPath(s.key.text); keyIndex >= 0 && !s.isSpacedValue(keyEnd, s.key.valueStart) {
+			keyIndex = -1
+		}
 	case text[operator] == '=':
 		s.key = fieldKey{readAssignedKey(trimColorCodes(text[:operator])), operator + 1, false}
 		keyIndex = max(s.findEnclosingPath(s.key.text), findKeySuffix(s.keys, text[:operator], noPrefix))

@@ -37,7 +37,7 @@ func (l *layer) locate(current byteRange) byteRange {
 
 // decodeBackslashes returns the layer of the content of a quoted string, or of a literal regular expression.
 func (l *layer) decodeBackslashes(content byteRange) *layer {
-	result := l.decode(content, '\\', appendBackslashEscape)
+	result := l.decode(content, `\`, appendBackslashEscape)
 	if result.quote = l.quote; strings.HasSuffix(l.quote, `"`) {
 		result.quote = strings.Repeat(`\`, len(l.quote)) + l.quote
 	}
@@ -46,18 +46,30 @@ func (l *layer) decodeBackslashes(content byteRange) *layer {
 
 // decodePercents returns the layer of a part of a URL or of a form.
 func (l *layer) decodePercents(content byteRange) *layer {
-	result := l.decode(content, '%', appendPercentEscape)
+	result := l.decode(content, "%+", appendPercentEscape)
 	if result.quote = "%22"; l.quote[0] == '%' {
 		result.quote = "%25" + l.quote[1:]
 	}
 	return result
 }
 
-// decode calls appendNext, which returns the number of bytes that it has read, unless content lacks escapeByte.
-func (l *layer) decode(content byteRange, escapeByte byte, appendNext func(buffer, text []byte) ([]byte, int)) *layer {
+// decodeDoubledQuotes returns the layer of a quoted field of CSV.
+func (l *layer) decodeDoubledQuotes(content byteRange) *layer {
+	result := l.decode(content, `"`, func(buffer, text []byte) ([]byte, int) {
+		if bytes.HasPrefix(text, []byte(`""`)) {
+			return append(buffer, '"'), 2
+		}
+		return append(buffer, text[0]), 1
+	})
+	result.quote = l.quote + l.quote
+	return result
+}
+
+// decode calls appendNext, which returns the number of bytes that it has read, unless content lacks all escapeBytes.
+func (l *layer) decode(content byteRange, escapeBytes string, appendNext func(buffer, text []byte) ([]byte, int)) *layer {
 	source := l.text[content.start:content.end]
 	result := &layer{text: source, parent: l, start: content.start, depth: l.depth + 1}
-	if bytes.IndexByte(source, escapeByte) < 0 {
+	if !bytes.ContainsAny(source, escapeBytes) {
 		return result
 	}
 	result.text, result.offsets = make([]byte, 0, len(source)), make([]int32, 0, len(source)+1)

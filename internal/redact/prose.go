@@ -31,10 +31,17 @@ var (
 // appendProseRanges appends the quoted values, and the matches in what the store has escaped, encoded or truncated.
 func (m *Masker) appendProseRanges(ranges []byteRange, text []byte) []byteRange {
 	ranges = m.appendTruncatedRanges(m.appendQuotedRanges(ranges, text), text)
-	for current := newLayer(text); current.depth < maxLayerDepth && bytes.IndexByte(current.text, '\\') >= 0; {
-		current = current.decodeBackslashes(byteRange{0, len(current.text)})
-		for _, match := range m.findDecodedRanges(current.text) {
-			ranges = append(ranges, current.locate(match))
+	current := newLayer(text)
+	for _, decode := range []func(*layer, byteRange) *layer{(*layer).decodeBackslashes, (*layer).decodePercents} {
+		for range maxLayerDepth {
+			decoded := decode(current, byteRange{0, len(current.text)})
+			if bytes.Equal(decoded.text, current.text) {
+				break
+			}
+			current = decoded
+			for _, match := range m.findDecodedRanges(current.text) {
+				ranges = append(ranges, current.locate(match))
+			}
 		}
 	}
 	if bytes.Contains(text, []byte("e+")) || bytes.Contains(text, []byte(`e\`)) {
@@ -60,17 +67,17 @@ func (m *Masker) findDecodedRanges(text []byte) []byteRange {
 func (m *Masker) appendBase64Ranges(ranges []byteRange, text []byte, word byteRange) []byteRange {
 	const minTextBytes = 12
 	decoded := decodeBase64(text[word.start:word.end])
-	isBinary := func(character rune) bool {
+	isUnprintable := func(character rune) bool {
 		return character == unicode.ReplacementChar || !unicode.IsPrint(character) && !unicode.IsSpace(character)
 	}
-	isText := !bytes.ContainsFunc(decoded, isBinary)
+	isText := !bytes.ContainsFunc(decoded, isUnprintable)
 	if !isText && len(decoded) < minTextBytes {
 		return ranges
 	}
 	for _, match := range m.appendFieldRanges(m.findDecodedRanges(decoded), decoded) {
-		start := bytes.LastIndexFunc(decoded[:match.start], isBinary) + 1
+		start := bytes.LastIndexFunc(decoded[:match.start], isUnprintable) + 1
 		if window := decoded[start:max(match.end, min(start+minTextBytes, len(decoded)))]; isText ||
-			len(window) >= minTextBytes && !bytes.ContainsFunc(window, isBinary) {
+			len(window) >= minTextBytes && !bytes.ContainsFunc(window, isUnprintable) {
 			ranges = append(ranges, locateInBase64(text, word.start, match))
 		}
 	}

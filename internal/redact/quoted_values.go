@@ -195,10 +195,12 @@ func (s valueSet) findEnd(text string, start int) int {
 	return start
 }
 
-func isAlphanumeric(character byte) bool { return isDigit(character) || character|0x20-'a' < 26 }
+func isLetter(character byte) bool { return character|0x20-'a' < 26 }
+
+func isAlphanumeric(character byte) bool { return isDigit(character) || isLetter(character) }
 
 // isInsideWord reports whether offset divides a word, or starts the fraction of a number.
-func isInsideWord(text string, offset int) bool {
+func isInsideWord[Text string | []byte](text Text, offset int) bool {
 	return offset > 0 && offset < len(text) && (isAlphanumeric(text[offset-1]) && isAlphanumeric(text[offset]) ||
 		offset > 1 && isDigit(text[offset-2]) && text[offset-1] == '.' && isDigit(text[offset]))
 }

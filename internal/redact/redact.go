@@ -45,6 +45,7 @@ type Rule struct {
 	// Luhn limits Pattern to matches whose digits pass the Luhn check. Without Pattern it selects payment card numbers.
 	Luhn bool `json:"luhn,omitempty"`
 	// Value is a text that is masked in any case, also percent-encoded or escaped and, if it is a long number, with separators.
+	// It is not masked inside a longer word or number.
 	Value string `json:"value,omitempty"`
 	// Attribute is a key whose whole value is masked, at any depth and in JSON or key=value text.
 	// Case is ignored, and '.', '_' and '-' are equal.
@@ -80,6 +81,7 @@ type pattern struct {
 	program    *syntax.Prog
 	ruleIndex  int
 	isValue    bool // Its rule has a Value.
+	digitCount int  // Of a Value that is a number.
 	// needsContext is true if it can miss a value that it has matched in a row, once a report quotes that alone.
 	needsContext bool
 }
@@ -107,7 +109,8 @@ func Compile(rules []Rule, key []byte) (*Masker, error) {
 			return nil, model.Errorf(model.CodeInvalidArgument, "rules[%d]: %v", index, err)
 		}
 		if len(m.patterns) > patternCount {
-			m.patterns[patternCount].ruleIndex, m.patterns[patternCount].isValue = index, rule.Value != ""
+			added := &m.patterns[patternCount]
+			added.ruleIndex, added.isValue, added.digitCount = index, rule.Value != "", len(extractDigits(TrimValue(rule.Value)))
 		}
 	}
 	return m, nil

@@ -21,16 +21,24 @@ const (
 	encodedSeparatorPattern = `\d` + plainSeparatorsPattern + `(?:%[02CcEe][[:xdigit:]]|\\+[tux]|&nbsp)`
 )
 
-// buildValuePattern returns the pattern of Rule.Value, and one with a smaller automaton that matches at least as much.
-func buildValuePattern(value string) (pattern, filter string) {
-	const minSeparatedDigitCount = 10
+// minSeparatedDigitCount is the least length of a number that is also matched with separators, such as a phone number.
+const minSeparatedDigitCount = 10
+
+// extractDigits returns value without its separators if that is a number and no IPv4 address, and otherwise "".
+func extractDigits(value string) string {
 	digits := value
 	for _, separator := range separators {
 		digits = strings.ReplaceAll(digits, separator, "")
 	}
-	isNumber := len(digits) >= minSeparatedDigitCount && len(digits) <= maxCardDigitCount &&
-		strings.Trim(digits, "0123456789") == ""
-	if isNumber && (strings.Count(value, ".") != 3 || len(digits) >= minCardDigitCount) { // No IPv4 address.
+	if strings.Trim(digits, "0123456789") != "" || strings.Count(value, ".") == 3 && len(digits) < minCardDigitCount {
+		return ""
+	}
+	return digits
+}
+
+// buildValuePattern returns the pattern of Rule.Value, and one with a smaller automaton that matches at least as much.
+func buildValuePattern(value string) (pattern, filter string) {
+	if digits := extractDigits(value); len(digits) >= minSeparatedDigitCount && len(digits) <= maxCardDigitCount {
 		return strings.Join(strings.Split(digits, ""), separatorsPattern),
 			strings.Join(strings.Split(digits, ""), plainSeparatorsPattern) + "|" + encodedSeparatorPattern
 	}
@@ -59,7 +67,11 @@ func TrimValue(value string) string {
 	})
 }
 
-// listSpellings returns patterns for character as itself, percent-encoded, and escaped in JSON at any depth.
+// entityNames has those that XML predefines.
+var entityNames = map[rune]string{'&': "amp", '<': "lt", '>': "gt", '"': "quot", '\'': "apos"}
+
+// listSpellings returns patterns for character as itself, as in HTML, SQL and CSV, and percent-encoded or escaped in JSON
+// at any depth.
 func listSpellings(character rune) []string {
 	text := string(character)
 	spellings := []string{regexp.QuoteMeta(text)}
@@ -73,15 +85,22 @@ func listSpellings(character rune) []string {
 	case strings.ContainsRune(`"'\/`, character):
 		spellings[0] = `\\*` + spellings[0]
 	}
+	if character == '"' || character == '\'' {
+		spellings = append(spellings, text+text)
+	}
+	if name := entityNames[character]; name != "" {
+		spellings = append(spellings, "&"+name+";")
+	}
 	for variant := unicode.SimpleFold(character); ; variant = unicode.SimpleFold(variant) {
 		var percentEncoded, escaped []byte
 		for _, encodedByte := range []byte(string(variant)) {
-			percentEncoded = fmt.Appendf(percentEncoded, "%%%02x", encodedByte)
+			percentEncoded = fmt.Appendf(percentEncoded, "%%(?:25)*%02x", encodedByte)
 		}
 		for _, unit := range utf16.AppendRune(nil, variant) {
 			escaped = fmt.Appendf(escaped, `\\+u%04x`, unit)
 		}
-		if spellings = append(spellings, string(percentEncoded), string(escaped)); variant == character {
+		reference := fmt.Sprintf("&#(?:0*%d|x0*%[1]x);", variant)
+		if spellings = append(spellings, string(percentEncoded), string(escaped), reference); variant == character {
 			return spellings
 		}
 	}

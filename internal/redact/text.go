@@ -158,6 +158,9 @@ func (p *pattern) appendRanges(ranges []byteRange, text []byte) []byteRange {
 	if p.automaton != nil && !p.automaton.Match(text) {
 		return ranges
 	}
+	if p.isValue {
+		return p.appendValueRanges(ranges, text)
+	}
 	for _, match := range p.expression.FindAllSubmatchIndex(text, -1) {
 		for _, group := range p.groups {
 			start, end := match[2*group], match[2*group+1]
