@@ -88,3 +88,28 @@ func TestValueThatDoesNotDecryptStopsTheErasure(t *testing.T) {
 		t.Errorf("error=%v, expected code=%s", err, model.CodeCorrupt)
 	}
 }
+
+// A worker that has restarted opens its Masker from the erasure of a task, and keeps it until the revision rises.
+func TestScanOfRecordedSeriesGetsTheCollectedValues(t *testing.T) {
+	key := redact.NewKey()
+	for _, masksResults := range []bool{false, true} {
+		erasure := catalog.Erasure{
+			Selector: catalog.Selector{Services: []string{"checkout"}, Times: model.AllTime}, MasksResults: masksResults,
+			SealedRules: sealRules([]redact.Rule{{Attribute: "user"}}, key),
+		}
+		emptyRevision := getMaskerRevision(&erasure)
+		erasure.SealedValues = sealValues([]redact.AttributeValue{{Text: "asha"}}, nil, key)
+		erasure.SealedValues = selectNeededValues(&erasure)
+		masker, err := openMasker(&erasure, key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if isReloaded := getMaskerRevision(&erasure) > emptyRevision; isReloaded != masksResults {
+			t.Errorf("masks_results=%t has is_reloaded=%t for new values", masksResults, isReloaded)
+		}
+		const text, expected = "user=asha user=ravi", "user=[REDACTED] user=ravi"
+		if actual := masker.ForRuleRows().MaskString(text); masksResults && actual != expected {
+			t.Errorf("a recorded text=%q became %q, expected %q", text, actual, expected)
+		}
+	}
+}

@@ -176,15 +176,24 @@ type loadedMasker struct {
 	revision int // See getMaskerRevision.
 }
 
-// getMaskerRevision is zero while the rows are masked, because only the later phases need their values.
+// selectNeededValues returns the values that a Masker of erasure needs. The rows of senders have them with their keys.
+func selectNeededValues(erasure *catalog.Erasure) []catalog.SealedValue {
+	if erasure.Phase == catalog.ErasingRows && !erasure.MasksResults {
+		return nil
+	}
+	return erasure.SealedValues
+}
+
+// getMaskerRevision rises with the phase of erasure and with the values that it needs.
 func getMaskerRevision(erasure *catalog.Erasure) int {
+	revision := len(selectNeededValues(erasure))
 	switch {
 	case erasure.Phase > catalog.ErasingRows:
-		return 2 + len(erasure.SealedValues)
+		return revision + 2
 	case erasure.MasksResults:
-		return 1
+		return revision + 1
 	default:
-		return 0
+		return revision
 	}
 }
 

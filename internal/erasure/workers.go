@@ -65,9 +65,7 @@ func (s *Service) dispatchScanTask(ctx context.Context, task scanTask) (result s
 	if len(task.Part.Locations) == 0 || s.options.Store.Bucket.IsKnownLost(task.Part) {
 		return scanResult{IsLost: true}, nil
 	}
-	if task.Erasure.Phase == catalog.ErasingRows {
-		task.Erasure.SealedValues = nil // Rows have the values with their keys.
-	}
+	task.Erasure.SealedValues = selectNeededValues(&task.Erasure)
 	ctx, cancel := context.WithTimeout(ctx, catalog.ReservationLifetime)
 	defer cancel()
 	nodes := s.listWorkers()
