@@ -185,11 +185,14 @@ func (c *catalogAccess) describeAwaitedNode() string {
 	return DescribeWait(name)
 }
 
-// DescribeWait says that the catalog waits for the named node, and what ends the wait.
-func DescribeWait(name string) string {
+// DescribeWait says that the catalog waits for the named nodes, and what ends the wait.
+func DescribeWait(names ...string) string {
+	if len(names) > 1 {
+		return fmt.Sprintf("the catalog waits for several nodes; start one or, if all are permanently lost, run "+
+			"`epochstore admin recover %s`", strings.Join(names, " "))
+	}
 	return fmt.Sprintf("the catalog waits for node name=%q after a restart; start that node, or make its "+
-		"disk writable if it runs; if its disk is permanently lost, run `epochstore admin declare-lost %s`",
-		name, name)
+		"disk writable if it runs; if its disk is permanently lost, run `epochstore admin declare-lost %[1]s`", names[0])
 }
 
 // invokeAll returns the responses of the reachable nodes. A node with several known addresses is called at each.
@@ -304,8 +307,7 @@ func (c *lossTracker) tryDeclareLost(
 		return newestVerdict.Refusal
 	}
 	if len(blockingNames) > 1 && !c.HasReadLease() {
-		return model.Errorf(model.CodeConflict, "the catalog waits for several nodes; start one or, if all are "+
-			"permanently lost, run `epochstore admin recover %s`", strings.Join(blockingNames, " "))
+		return model.Errorf(model.CodeConflict, "%s", DescribeWait(blockingNames...))
 	}
 	if slices.Contains(blockingNames, name) {
 		invokeAll[model.NodeID, struct{}](ctx, c.catalogAccess, methodDeclareLost, lostPeer.ID)

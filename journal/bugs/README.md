@@ -550,6 +550,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A restarted agent's retry was stored again by a leader of 0.3.0](restarted-agent-spreads-retries.md)
 - [A replacement that restarted was ready before its repair](restarted-replacement-is-ready.md)
 - [A restarted survivor followed the catalog of the fenced nodes](restarted-survivor-follows-fenced-nodes.md)
+- [A limited erasure left values in recorded series after a restart](restarted-worker-leaves-recorded-series.md)
 - [After a restore, a repeated log line was taken for a resend](restore-drops-repeated-log-line.md)
 - [A restore from before an erasure returned its values without a notice](restore-forgets-erasure.md)
 - [A restore adopted a backup whose objects the bucket lacked](restore-ignores-missing-objects.md)
@@ -634,6 +635,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A stalled merge could write values after an erasure](stalled-merge-writes-unmasked.md)
 - [The status was safe one failure before all reads stopped](status-ignores-catalog-quorum.md)
 - [The status ignored expired parts that a pin reads](status-ignores-pinned-parts.md)
+- [The status named only one of two awaited nodes](status-names-one-awaited-node.md)
 - [A Go `Stream` of a host with an unusual name lost its source](stream-of-non-ascii-host.md)
 - [Suspected losses that did not occur](suspected-storage-losses.md)
 - [A table printed the aggregate in the group's column](table-mixes-group-and-aggregate.md)
@@ -650,11 +652,16 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Two late counter points made a gap of days](two-late-points-block-investigations.md)
 - [Two nodes without a route to the bucket failed half of all cold reads](two-nodes-without-a-bucket-fail-cold-reads.md)
 - [Charts and evidence merged counters that differ only in their resource or scope](ui-counter-streams-of-one-process.md)
+- [The pages of Coverage lost or leaked their snapshot](ui-coverage-pages-lose-their-pin.md)
 - [A chart spread a burst over the idle time before it](ui-delta-without-interval.md)
 - [The web UI showed 0/s for a busy service](ui-long-ranges-omit-newest-step.md)
 - [The web UI lost a typed note](ui-loses-typed-note.md)
 - [The explorer read `<>` as `<`](ui-not-equal-operator.md)
+- [The web UI omitted recorded changes](ui-omits-changes.md)
 - [The web UI repeated rows after a cursor had expired](ui-pages-repeat-rows.md)
+- [A search for a trace ID or with other quotation marks found nothing](ui-search-finds-nothing.md)
+- [Services showed figures of other times](ui-shows-figures-of-other-times.md)
+- [Small errors of the web UI](ui-small-cases.md)
 - [Unnoticed corruption and a lost machine lose rows](undetected-corruption-and-lost-node.md)
 - [Copies from before `finalize-upgrade` overwrote the original's objects](unfinalized-copies-overwrite-objects.md)
 - [Unlisted objects stayed for ever on a shared prefix](unlisted-objects-on-shared-prefix.md)
@@ -667,6 +674,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The upgrade from 0.3.0 deleted reports without a grace period](upgrade-deletes-reports.md)
 - [The upgrade from 0.2.0 made a lagging source idle](upgrade-forgets-lagging-source.md)
 - [`usage` omitted logs that were still readable](usage-precedes-expiry.md)
+- [An erased value was masked inside the values of other people](value-is-masked-inside-another.md)
+- [Selected values stayed in SQL, CSV, HTML and links](values-escape-in-sql-csv-html-and-links.md)
 - [Lines of a values file silently matched nothing](values-file-lines-are-not-erased.md)
 - [The webhook opened incidents for heartbeats and for other tenants](webhook-opens-incident-for-heartbeat.md)
 - [Hosts stayed silent after both of their gateways began to declare watermarks](windows-balanced-gateways-and-late-gaps.md)

@@ -80,7 +80,20 @@ type layout struct {
 var (
 	defaultLayout    = layout{nodeCount: nodeCount, shardVoters: 5}
 	threeVoterLayout = layout{nodeCount: nodeCount, shardVoters: 3}
+	// sevenNodeLayout has the default voters, and spare nodes for their replicas. Its zones have 3, 2 and 2 nodes.
+	sevenNodeLayout = layout{nodeCount: 7, zoneCount: 3, shardVoters: 5}
 )
+
+// getMinoritySize returns the number of a shard's voters that can fail.
+func (l layout) getMinoritySize() int { return l.shardVoters / 2 }
+
+// runForEachVoterCount runs test with three and with five voters, each beside two spare nodes.
+func runForEachVoterCount(t *testing.T, test func(*testing.T, layout)) {
+	t.Parallel()
+	for _, shape := range []layout{threeVoterLayout, sevenNodeLayout} {
+		t.Run(fmt.Sprint("voters=", shape.shardVoters), func(t *testing.T) { test(t, shape) })
+	}
+}
 
 func startCluster(t *testing.T, options workload.Options, shape layout) *cluster {
 	c := startIdleCluster(t, options.Seed, shape)

@@ -77,7 +77,7 @@ func TestTwoMachinesDestroyedTogetherLoseNothing(t *testing.T) {
 }
 
 func TestDestroyedZonesLoseNothing(t *testing.T) {
-	runSingleFault(t, layout{nodeCount: 7, zoneCount: 3, shardVoters: 5}, func(c *cluster, nodes []*node) {
+	runSingleFault(t, sevenNodeLayout, func(c *cluster, nodes []*node) {
 		for zone := range 2 {
 			time.Sleep(fillTime)
 			c.destroyNodes(nodes[2], c.listZone(nodes[zone])...)

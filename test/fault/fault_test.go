@@ -80,6 +80,9 @@ func TestRandomFaults(t *testing.T) { runRandomFaults(t, defaultLayout) }
 // With three voters, two nodes are the majority of some shards, and replicas move between the nodes.
 func TestRandomFaultsWithThreeVoters(t *testing.T) { runRandomFaults(t, threeVoterLayout) }
 
+// With seven nodes in zones, replicas of five voters move too.
+func TestRandomFaultsInZones(t *testing.T) { runRandomFaults(t, sevenNodeLayout) }
+
 func runRandomFaults(t *testing.T, shape layout) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {

@@ -84,9 +84,11 @@ func injectAgentFaults(ctx context.Context, agent *node, random *rand.Rand) (err
 }
 
 // The other shards keep accepting a gateway's newer batches, while the refused ones are in backoff beyond the outage.
-func TestShardOutageCompletesNoWindowEarly(t *testing.T) {
+func TestShardOutageCompletesNoWindowEarly(t *testing.T) { runForEachVoterCount(t, checkShardOutage) }
+
+func checkShardOutage(t *testing.T, shape layout) {
 	t.Parallel()
-	c := startCluster(t, workload.Options{SourceCount: 1}, threeVoterLayout)
+	c := startCluster(t, workload.Options{SourceCount: 1}, shape)
 	isolatedNodes := c.selectShardMajority()
 	c.runFault(fault{t.Name(), func(c *cluster, nodes []*node) {
 		time.Sleep(10 * time.Second) // Every origin has delivered.

@@ -20,10 +20,14 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 	failures := make(chan map[string]health.NodeFailures, 1) // Both calls can wait for the same silent node.
 	go func() { failures <- h.ListFailures(request.Context()) }()
 	awaitedNodes := h.Control.ListAwaitedNodes(request.Context())
+	var blockingNames []string
 	for _, node := range awaitedNodes {
-		if node.BlocksCatalog && !h.Control.HasReadLease() {
-			return model.Errorf(model.CodeUnavailable, "%s", control.DescribeWait(node.Name))
+		if node.BlocksCatalog {
+			blockingNames = append(blockingNames, node.Name)
 		}
+	}
+	if len(blockingNames) > 0 && !h.Control.HasReadLease() {
+		return model.Errorf(model.CodeUnavailable, "%s", control.DescribeWait(blockingNames...))
 	}
 	// A node that cannot reach the catalog must not report its last known state as the cluster's.
 	if err := h.Control.Sync(request.Context()); err != nil {
