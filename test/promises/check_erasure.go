@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"net/http"
+	"slices"
 	"time"
 )
 
@@ -25,5 +27,10 @@ func (c *checker) checkErasure() {
 				c.addViolation(violationAvailability, read, "the erasure of %s has state=%s", formatTime(startTime), read.ErasureState)
 			}
 		}
+	}
+	if !slices.ContainsFunc(c.events, func(read *event) bool {
+		return completionTime != 0 && read.API == apiLines && read.Status == http.StatusOK && read.Start > completionTime
+	}) {
+		c.addViolation(violationAvailability, &event{Kind: kindFinal}, "no export follows a complete erasure")
 	}
 }

@@ -77,6 +77,7 @@ func buildValidHistory() testHistory {
 	add("running erasure", 12, 200, event{Kind: kindRead, ErasureState: "masking_rows"})
 	add("lines", 13, 200, event{Kind: kindRead, HasErasedValue: true})
 	add("complete erasure", 14, 200, event{Kind: kindRead, ErasureState: "complete"})
+	add("erased lines", 15, 200, event{Kind: kindRead, API: apiLines})
 	add("unknown ID", 14, 404, event{Kind: kindUnknown})
 	add("release", 15, 204, event{Kind: kindRelease, Snapshot: "early"})
 	add("released read", 16, 410, event{Kind: kindRead, API: "steps", Snapshot: "early"})
@@ -159,6 +160,8 @@ func TestCheckHistory(t *testing.T) {
 		{"erasure never completes", func(h testHistory) {
 			h["complete erasure"] = &event{Start: 1000 * second, End: 1001 * second, ErasureState: "deleting_copies"}
 		}, violationAvailability},
+		{"erasure outlasts the history", func(h testHistory) { delete(h, "complete erasure") }, violationAvailability},
+		{"no export after the erasure", func(h testHistory) { h["erased lines"].Status = 503 }, violationAvailability},
 		{"summary of a later epoch",
 			func(h testHistory) { h["overview"].Overview.Services[0].Logs[1] = 3 }, violationSummary},
 		{"summary of records never sent", func(h testHistory) { h["overview"].Overview.Services[0].Requests[0] = 1 },
@@ -212,6 +215,11 @@ func TestCheckHistory(t *testing.T) {
 		{"no_anomaly despite lag", func(h testHistory) { h["investigation"].Investigation.Verdict = "no_anomaly" },
 			violationHiddenLag},
 		{"batch never acknowledged", func(h testHistory) { h["write 2"].Status = 503 }, violationAvailability},
+		{"batch rate limited for ever", func(h testHistory) {
+			h["write 2"].Status = 429
+			omitSecondBatch(h)
+			h.setTotals("unpinned totals", 2, 3)
+		}, violationAvailability},
 		{"final read fails", func(h testHistory) { h["final totals"].Status = 503 }, violationAvailability},
 		{"pinned read keeps failing", func(h testHistory) {
 			h["expired read"].Status, h["expired read"].RetryingSince = 503, 40*second

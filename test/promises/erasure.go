@@ -18,16 +18,18 @@ const (
 	// heldSnapshotCount is the number of later lines after which a snapshot is read again and released.
 	heldSnapshotCount = 15
 	erasuresPath      = "/api/v1/admin/erasures"
+	apiLines          = "lines"
 )
 
 // runErasure pushes the lines 1, 2, 3, … of all tiers to a tenant with a redaction rule, and erases another value of the
-// first ones. It exports the tenant under a new snapshot after each line.
+// first ones. It exports the tenant under a new snapshot after each line, and from each node once the erasure is complete.
 func (w *workload) runErasure() {
 	tenant := w.tenant + "-erasure"
 	w.sendWithRetries(buildRead(&snapshot{}, "redaction", http.MethodPut, "/api/v1/admin/tenants/"+tenant+"/redaction",
 		encodeJSON(object{"rules": []object{{"pattern": redactedValue}}})))
 	var exports []request
-	for number := int64(1); time.Now().Before(w.loadDeadline); number++ {
+	number := int64(1)
+	for ; number <= leakedLineCount || time.Now().Before(w.loadDeadline); number++ {
 		commitToken := w.pushLine(tenant, number)
 		w.pushLine(tenant, 1+rand.Int64N(number))
 		if number >= leakedLineCount {
@@ -44,6 +46,18 @@ func (w *workload) runErasure() {
 			exports = exports[1:]
 		}
 		time.Sleep(time.Second)
+	}
+	for _, export := range exports {
+		w.releaseSnapshot(export.Snapshot, tenant)
+	}
+	deadline := time.Now().Add(erasureTimeout)
+	for w.pollErasure(tenant) != "complete" && time.Now().Before(deadline) {
+		time.Sleep(time.Second)
+	}
+	for _, url := range w.urls {
+		export := buildLineExport(&snapshot{tenant: tenant}, number-1)
+		export.URL = url
+		w.send(export)
 	}
 }
 
@@ -69,8 +83,8 @@ func (w *workload) pushLine(tenant string, number int64) (commitToken string) {
 	return commitToken
 }
 
-// pollErasure records the state of the erasure of tenant, and starts one if there is none.
-func (w *workload) pollErasure(tenant string) {
+// pollErasure records and returns the state of the erasure of tenant, and starts one if there is none.
+func (w *workload) pollErasure(tenant string) string {
 	type response struct {
 		Erasures []struct {
 			Tenant, State string
@@ -90,10 +104,11 @@ func (w *workload) pollErasure(tenant string) {
 		w.send(buildRead(&snapshot{}, "erasures", http.MethodPost, erasuresPath,
 			encodeJSON(object{"tenant": tenant, "rules": []object{{"value": erasedValue}}})))
 	}
+	return listing.ErasureState
 }
 
 func buildLineExport(pinnedSnapshot *snapshot, lineCount int64) request {
-	export := buildRead(pinnedSnapshot, "lines", http.MethodPost, "/api/v1/export?format=jsonl",
+	export := buildRead(pinnedSnapshot, apiLines, http.MethodPost, "/api/v1/export?format=jsonl",
 		encodeJSON(object{"signal": "logs"}))
 	export.parse = func(historyEvent *event, _ http.Header, body []byte) error {
 		historyEvent.HasRedactedValue = bytes.Contains(body, []byte(redactedValue))

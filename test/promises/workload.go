@@ -88,7 +88,9 @@ func (w *workload) run() {
 		workers.Go(func() { w.runWriter(target) })
 	}
 	workers.Go(w.runRules)
-	workers.Go(w.runErasure)
+	var erasure sync.WaitGroup // It can outlast settleDeadline.
+	erasure.Go(w.runErasure)
+	defer erasure.Wait()
 	workers.Go(w.runIncidentNotes)
 	repeatDuringLoad := func(workerCount int, interval time.Duration, step func()) {
 		for range workerCount {
