@@ -2,7 +2,6 @@ package ruler
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -16,11 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
 
-const (
-	minPollInterval, maxPollInterval = 100 * time.Millisecond, 10 * time.Second
-	// upstreamTimeout is the time without progress, beyond its own wait for data, after which a group is not awaited.
-	upstreamTimeout = time.Minute
-)
+const minPollInterval, maxPollInterval = 100 * time.Millisecond, 10 * time.Second
 
 // inputs is the data of one evaluation, and what it lacks.
 type inputs struct {
@@ -95,11 +90,12 @@ func (w *inputWait) poll(ctx context.Context) (result inputs, delay time.Duratio
 		return result, min(max(shortfall, minPollInterval), maxPollInterval, remaining), nil
 	}
 	result.isCovered, result.ownOriginCount = shortfall <= 0, len(result.lateOrigins)
-	if w.group.canReadOwnResults() && !w.checkResults(&result, w.group, w.own) {
+	now := w.getTime()
+	if w.group.canReadOwnResults() && !w.checkResults(&result, w.group, w.own, now) {
 		return result, minPollInterval, nil
 	}
-	for _, key := range w.group.upstreamKeys {
-		if !w.checkResults(&result, w.group.set.groupsByKey[key], w.getProgress(w.group.tenant, key)) {
+	for source := range w.group.iterateUpstream {
+		if !w.checkResults(&result, source, w.getProgress(source.tenant, source.key), now) {
 			return result, minPollInterval, nil
 		}
 	}
@@ -113,23 +109,6 @@ func (g *group) hasExpiredInputs(snapshot catalog.Snapshot, queryTime time.Time)
 			return snapshot.HasExpired(selector.Signal, queryTime.Add(-selector.Window).UnixNano())
 		})
 	})
-}
-
-// checkResults reports whether the wait for the earlier samples of source is over. Its progress is nil before its start.
-func (w *inputWait) checkResults(result *inputs, source *group, current *progress) (isOver bool) {
-	if current == nil {
-		return false
-	}
-	if !current.next.Before(w.time) && result.snapshot.Epoch.Cuts.GetIndex(current.position.Shard) >= current.position.Index {
-		result.addLateOrigins(current.lateOrigins)
-		return true
-	}
-	if now := w.getTime(); now.Sub(w.deadline) < upstreamTimeout || now.Sub(current.advancedAt) < upstreamTimeout {
-		return false
-	}
-	result.isCovered = false
-	result.lateOrigins = append(result.lateOrigins, newUnscopedOrigin(fmt.Sprintf("the results of group %q", source.Name)))
-	return true
 }
 
 // checkCoverage adds the late origins to result, and returns the time by which coverage is behind the query time.

@@ -76,9 +76,10 @@ func (s *Service) DescribePendingSeries(
 // canSelectLatest reports whether selector has no range or offset, and can match the series that rule records.
 func canSelectLatest(selector rulefile.Selector, rule *rulefile.Rule) bool {
 	isExcluding := func(matcher *labels.Matcher) bool {
-		return matcher.Name == nameLabel && !matcher.Matches(rule.Record) || rule.IsExcludedBy(matcher)
+		return matcher.Name == nameLabel && !matcher.Matches(rule.Record)
 	}
-	return rule.Record != "" && selector.Range == 0 && !slices.ContainsFunc(selector.Matchers, isExcluding)
+	return rule.Record != "" && selector.Range == 0 && !slices.ContainsFunc(selector.Matchers, isExcluding) &&
+		!rule.IsExcludedBy(&selector)
 }
 
 // checkSeries returns a warning if the extended lookback gives selector more series of the metric name.

@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"time"
@@ -43,9 +44,11 @@ type group struct {
 	updatedAt time.Time
 	// createdAt, in Unix nanoseconds, precedes its records. It is zero unless this node has seen its creation.
 	createdAt int64
-	// upstreamKeys identifies the other groups whose metrics it reads.
-	upstreamKeys []string
-	// placementKey is equal for groups that are connected through upstreamKeys, so that one node runs them.
+	index     int // In set.groups.
+	// upstreamBits has the index of each other group whose metrics it can read. It is nil without any. Lists would take
+	// gigabytes for thousands of groups that all can.
+	upstreamBits *big.Int
+	// placementKey is equal for groups that are connected through upstreamBits, so that one node runs them.
 	placementKey string
 	isDeleted    bool
 	// isSuspended accompanies isDeleted if the group can be in an invalid file. It then keeps its state.
@@ -58,7 +61,7 @@ func newRuleSet(files []*parsedFile, defaultInterval time.Duration) *ruleSet {
 		for _, definition := range file.groups {
 			key := fmt.Sprintf("%x", xxh3.Hash128(wire.Marshal([]string{definition.File, definition.Name})).Bytes())
 			current := &group{Group: *definition, set: set, tenant: file.Tenant, key: key, updatedAt: time.Unix(0, file.UpdatedAt)}
-			current.Interval = cmp.Or(current.Interval, defaultInterval)
+			current.Interval, current.index = cmp.Or(current.Interval, defaultInterval), len(set.groups)
 			set.groups, set.groupsByKey[key] = append(set.groups, current), current
 			for _, rule := range current.Rules {
 				if rule.Record != "" {
@@ -83,26 +86,41 @@ func (s *ruleSet) setCreationTimes(previous *ruleSet, now time.Time) {
 	}
 }
 
-// connectGroups sets upstreamKeys and placementKey.
+// connectGroups sets upstreamBits and placementKey.
 func (s *ruleSet) connectGroups() {
-	neighbors := map[*group][]*group{}
+	parents := slices.Clone(s.groups) // A disjoint-set forest, in which a root is the first group of its tree.
+	findRoot := func(current *group) *group {
+		for parents[current.index] != current {
+			parents[current.index] = parents[parents[current.index].index]
+			current = parents[current.index]
+		}
+		return current
+	}
 	for _, current := range s.groups {
-		isListed := map[*group]bool{current: true}
 		for _, rule := range current.Rules {
 			for _, source := range s.listProducers(rule.Selectors...) {
-				if !isListed[source.group] {
-					isListed[source.group], current.upstreamKeys = true, append(current.upstreamKeys, source.group.key)
-					neighbors[current] = append(neighbors[current], source.group)
-					neighbors[source.group] = append(neighbors[source.group], current)
+				if source.group == current {
+					continue
 				}
+				if current.upstreamBits == nil {
+					current.upstreamBits = new(big.Int)
+				}
+				current.upstreamBits.SetBit(current.upstreamBits, source.group.index, 1)
+				left, right := findRoot(current).index, findRoot(source.group).index
+				parents[max(left, right)] = s.groups[min(left, right)]
 			}
 		}
 	}
-	for _, first := range s.groups {
-		for queue := []*group{first}; len(queue) > 0; queue = queue[1:] {
-			if current := queue[0]; current.placementKey == "" {
-				current.placementKey, queue = first.tenant+first.key, append(queue, neighbors[current]...)
-			}
+	for _, current := range s.groups {
+		current.placementKey = current.tenant + findRoot(current).key
+	}
+}
+
+// iterateUpstream yields the other groups whose metrics g can read.
+func (g *group) iterateUpstream(yield func(*group) bool) {
+	for index := 0; g.upstreamBits != nil && index < len(g.set.groups); index++ {
+		if g.upstreamBits.Bit(index) == 1 && !yield(g.set.groups[index]) {
+			return
 		}
 	}
 }
@@ -111,7 +129,7 @@ func (s *ruleSet) connectGroups() {
 func (s *ruleSet) listProducers(selectors ...rulefile.Selector) (result []producer) {
 	for _, selector := range selectors {
 		for _, candidate := range s.producers[selector.GetRequiredValue(nameLabel)] {
-			if !slices.ContainsFunc(selector.Matchers, candidate.rule.IsExcludedBy) {
+			if !candidate.rule.IsExcludedBy(&selector) {
 				result = append(result, candidate)
 			}
 		}
@@ -196,7 +214,7 @@ func (g *group) withoutRules(set *ruleSet) *group {
 		return g
 	}
 	deleted := *g
-	deleted.Rules, deleted.upstreamKeys, deleted.set, deleted.isDeleted = nil, nil, set, true
+	deleted.Rules, deleted.upstreamBits, deleted.set, deleted.isDeleted = nil, nil, set, true
 	fileName, _, _ := strings.Cut(g.File, "/")
 	deleted.isSuspended = slices.ContainsFunc(set.files, func(file *parsedFile) bool {
 		return file.err != nil && (fileName == "" || file.Name == fileName)

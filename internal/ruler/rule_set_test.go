@@ -2,13 +2,13 @@ package ruler
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
 
@@ -31,7 +31,7 @@ func countDependencies(t *testing.T, producerMatcher, consumerMatcher string) (e
 		t.Fatal(err)
 	}
 	for _, current := range newRuleSet([]*parsedFile{{groups: groups}}, time.Minute).groups {
-		edgeCount += len(current.upstreamKeys)
+		edgeCount += len(slices.Collect(current.iterateUpstream))
 	}
 	return edgeCount
 }
@@ -48,18 +48,19 @@ func TestGroupsOfOneRecordNameDependOnlyOnSharedSeries(t *testing.T) {
 		{`job=~"svc-N|shared"`, `job=~"svc-N|shared"`, 90},
 		{`job=~"(?i)SVC-N|(?i)shared"`, `job="Shared"`, 90},
 		{`job=~"svc-N|shared.*"`, `job="shared-1"`, 90},
+		{`job=~"svc-N-.*"`, `job=~"svc-N-.*"`, 0},
+		{`job=~"[a-z]+/svc-N"`, `job=~".*/svc-N"`, 0},
+		{`job=~"(prod|test)-N(-.+)?"`, `job=~"prod-N-[0-9]{3}"`, 0},
+		{`job=~".*svc-N.*"`, `job="svc-N"`, 0},
+		{`job=~"svc-N-.*"`, `job=~"svc-0.*"`, 9},
+		{`job=~"svc-N-.*"`, `job=~".*-N"`, 90},
+		{`job=~".*svc-N.*"`, `job=~".*svc-N.*"`, 90},
+		{`job=~"svc-N-.*|"`, `job=~"svc-N-.*"`, 90},
+		{`job=~"svc-N-.*"`, `job!~"other|"`, 90},
 		{`job!~"svc-N"`, `job="shared"`, 90},
 	} {
 		if count := countDependencies(t, testCase.producerMatcher, testCase.consumerMatcher); count != testCase.expectedEdgeCount {
 			t.Errorf("edge_count=%d with %+v", count, testCase)
 		}
 	}
-}
-
-func TestKnownBugGroupsWithUnboundedMatchersDependOnEachOther(t *testing.T) {
-	var violation error
-	if edgeCount := countDependencies(t, `job=~"svc-N-.*"`, `job=~"svc-N-.*"`); edgeCount > 0 {
-		violation = fmt.Errorf("groups without a shared series have edge_count=%d", edgeCount)
-	}
-	knownbugtest.ExpectFailure(t, "rule_groups_sharing_a_record_name_stall", violation)
 }

@@ -34,10 +34,14 @@ type progress struct {
 	state *groupState // The last that was committed. Nil until it is loaded.
 	// The samples of all times before next are stored, at or before position.
 	next        time.Time
+	nextChanged chan struct{} // Closed once a later progress has another next.
 	position    model.LogPosition
-	advancedAt  time.Time
-	lateOrigins []lateOrigin // Of the last evaluation.
-	failure     string       // Why the group does not advance, or its samples were not stored.
+	// Only the samples of storedState, which is nil after a load, follow previousPosition.
+	previousPosition model.LogPosition
+	storedState      *groupState
+	advancedAt       time.Time
+	lateOrigins      []lateOrigin // Of the last evaluation.
+	failure          string       // Why the group does not advance, or its samples were not stored.
 }
 
 // runner evaluates one group at each of its times.
@@ -52,10 +56,11 @@ type runner struct {
 	groupChanged, alertsChanged chan struct{}
 
 	// Only run uses the remaining fields.
-	cursor       recordlog.Cursor
-	loadedAt     time.Time // Zero if the record log can have a newer state.
-	hasAppended  bool      // Whether with success or not.
-	failingSince time.Time // Of the queries.
+	cursor          recordlog.Cursor
+	loadedAt        time.Time       // Zero if the record log can have a newer state.
+	hasAppended     bool            // Whether with success or not.
+	failingSince    time.Time       // Of the queries.
+	upstreamChanged <-chan struct{} // Ends the delay of the last advance. It can be nil.
 }
 
 func newRunner(service *Service, tenant *tenantRunners, current *group, cancel context.CancelFunc) *runner {
@@ -64,7 +69,7 @@ func newRunner(service *Service, tenant *tenantRunners, current *group, cancel c
 		groupChanged: make(chan struct{}, 1), alertsChanged: make(chan struct{}, 1),
 	}
 	r.group.Store(current)
-	r.progress.Store(&progress{advancedAt: service.getTime()})
+	r.progress.Store(&progress{advancedAt: service.getTime(), nextChanged: make(chan struct{})})
 	return r
 }
 
@@ -84,7 +89,10 @@ func (r *runner) setGroup(current *group) {
 func (r *runner) updateProgress(update func(*progress)) {
 	previous := r.progress.Load()
 	next := *previous
-	update(&next)
+	if update(&next); !next.next.Equal(previous.next) {
+		next.nextChanged = make(chan struct{})
+		defer close(previous.nextChanged)
+	}
 	if r.progress.Store(&next); next.state != previous.state {
 		addedBytes := next.state.getSizeBytes() - previous.state.getSizeBytes()
 		r.mutex.Lock()
@@ -112,6 +120,7 @@ func (r *runner) run(ctx context.Context) (isFinished bool) {
 		select {
 		case <-time.After(delay):
 		case <-r.groupChanged:
+		case <-r.upstreamChanged:
 		case <-ctx.Done():
 		}
 	}
@@ -121,6 +130,7 @@ func (r *runner) run(ctx context.Context) (isFinished bool) {
 // advance evaluates the next time of current, or returns how long to wait for it.
 func (r *runner) advance(ctx context.Context, current *group) (delay time.Duration, err error) {
 	defer admission.RecoverPanic(&err)
+	r.upstreamChanged = nil
 	if r.loadedAt.IsZero() || current.isSuspended {
 		if err := r.loadState(ctx, current); err != nil {
 			return 0, fmt.Errorf("load the last evaluation: %w", err)
@@ -139,6 +149,10 @@ func (r *runner) advance(ctx context.Context, current *group) (delay time.Durati
 		wait.deadline = r.loadedAt
 	}
 	wait.deadline = wait.deadline.Add(r.options.Config.MaxWait)
+	if pending := wait.findPendingUpstream(r.getTime()); pending != nil {
+		r.upstreamChanged = pending.nextChanged
+		return min(wait.computeRemainingWait(pending, r.getTime()), maxPollInterval), nil
+	}
 	data, delay, err := wait.poll(ctx)
 	if err != nil {
 		r.loadedAt = time.Time{}
@@ -271,6 +285,9 @@ func (r *runner) publishState(ctx context.Context, current *group, state *groupS
 		}
 	}
 	r.updateProgress(func(next *progress) {
+		if next.previousPosition, next.storedState = next.position, state; r.loadedAt.IsZero() {
+			next.storedState = nil // Its previous owner can have stored samples that are not sealed yet.
+		}
 		next.position, next.advancedAt, next.failure = result.Position, r.getTime(), failure
 	})
 	return nil

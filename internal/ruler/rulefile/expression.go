@@ -43,7 +43,7 @@ type Selector struct {
 	KeptLabels OriginLabels
 	Slope      Direction // In which the result changes when the selected values rise.
 
-	acceptedValues map[string][]string // See listAcceptedValues.
+	valueSets []valueSet // Of Matchers.
 }
 
 // GetRequiredValue returns the value of an equality matcher of the label name, or "".
@@ -57,16 +57,33 @@ func (s Selector) GetRequiredValue(name string) string {
 	return s.Matchers[index].Value
 }
 
-// IsExcludedBy reports whether matcher, apart from the name, accepts no series that the recording rule r can produce.
-func (r *Rule) IsExcludedBy(matcher *labels.Matcher) bool {
-	if value, isFixed := r.Labels[matcher.Name]; isFixed {
-		return !matcher.Matches(value)
+// IsExcludedBy reports whether selector, apart from the name, accepts no series that the recording rule r can produce.
+func (r *Rule) IsExcludedBy(selector *Selector) bool {
+	for index := range selector.valueSets {
+		values := &selector.valueSets[index]
+		if name := values.matcher.Name; name == "__name__" {
+			continue
+		} else if value, isFixed := r.Labels[name]; isFixed {
+			if !values.matcher.Matches(value) {
+				return true
+			}
+		} else if !r.CreatesLabels && !values.acceptsEmpty && !r.canSelectValue(values) {
+			return true
+		}
 	}
-	return matcher.Name != "__name__" && !r.CreatesLabels && !matcher.Matches("") &&
-		!slices.ContainsFunc(r.Selectors, func(selector Selector) bool {
-			values := selector.acceptedValues[matcher.Name]
-			return values == nil || slices.ContainsFunc(values, matcher.Matches)
-		})
+	return false
+}
+
+// canSelectValue reports whether an input of r can have one of values. A log pipeline can add a label that a stream lacks.
+func (r *Rule) canSelectValue(values *valueSet) bool {
+	for index := range r.Selectors {
+		if !slices.ContainsFunc(r.Selectors[index].valueSets, func(own valueSet) bool {
+			return own.matcher.Name == values.matcher.Name && !own.acceptsEmpty && !own.canOverlap(values)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // labelCreationPattern matches the operations that give a label another value than the selected series or streams have.
@@ -88,7 +105,7 @@ func parsePromQL(text string, promQL parser.Parser) (result Expression, _ error)
 			result.Selectors = append(result.Selectors, Selector{
 				Signal: model.Metrics, Matchers: selector.LabelMatchers, Window: max(now.Sub(time.UnixMilli(startMillis)), 0),
 				Range: max(selector.OriginalOffset+sumRanges(ancestors), 0), KeptLabels: findKeptLabels(node, ancestors),
-				Slope: findSlope(node, ancestors), acceptedValues: listAcceptedValues(selector.LabelMatchers),
+				Slope: findSlope(node, ancestors), valueSets: buildValueSets(selector.LabelMatchers),
 			})
 		}
 		return nil
@@ -134,7 +151,7 @@ func describeLogQuery(query *syntax.Query, createsLabels bool, promQL parser.Par
 		}
 		result.Selectors = append(result.Selectors, Selector{
 			KeptLabels: selector.KeptLabels, Signal: model.Logs, Matchers: aggregation.Log.Matchers, Window: aggregation.Range + aggregation.Offset, Log: &aggregation.Log,
-			Range: aggregation.Range + aggregation.Offset, acceptedValues: listAcceptedValues(aggregation.Log.Matchers),
+			Range: aggregation.Range + aggregation.Offset, valueSets: buildValueSets(aggregation.Log.Matchers),
 		})
 	}
 	return result, err

@@ -3,74 +3,114 @@ package rulefile
 import (
 	"regexp/syntax"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// maxListedValueCount bounds the values of a regular expression that count as a finite set.
-const maxListedValueCount = 64
+// maxPatternCount bounds the valuePatterns of a regular expression.
+const maxPatternCount = 64
 
-// listAcceptedValues returns, by label name, all values that matchers accept, unless those are too many or include the
-// empty one. Matcher.SetMatches lacks optional parts, as in "api(-canary)?".
-func listAcceptedValues(matchers []*labels.Matcher) map[string][]string {
-	valuesByName := map[string][]string{}
-	for _, matcher := range matchers {
-		var values []string
-		if matcher.Type == labels.MatchEqual {
-			values = []string{matcher.Value}
-		} else if parsed, err := syntax.Parse(matcher.Value, syntax.Perl); matcher.Type == labels.MatchRegexp && err == nil {
-			values = expandPattern(parsed)
-		}
-		if earlier := valuesByName[matcher.Name]; len(values) > 0 && !slices.Contains(values, "") &&
-			(earlier == nil || len(values) < len(earlier)) {
-			valuesByName[matcher.Name] = values
-		}
-	}
-	return valuesByName
+// valuePattern is the value prefix or, with hasWildcard, all values that start with prefix and end in suffix.
+type valuePattern struct {
+	prefix, suffix string
+	hasWildcard    bool
 }
 
-// expandPattern returns a superset of the strings that pattern matches, or nil if it finds none of maxListedValueCount.
-func expandPattern(pattern *syntax.Regexp) (values []string) {
-	switch pattern.Op {
+var anyValue = []valuePattern{{hasWildcard: true}}
+
+func (p valuePattern) appendPattern(next valuePattern) valuePattern {
+	switch {
+	case !p.hasWildcard:
+		next.prefix = p.prefix + next.prefix
+		return next
+	case next.hasWildcard:
+		p.suffix = next.suffix
+	default:
+		p.suffix += next.prefix
+	}
+	return p
+}
+
+// valueSet is the values that a matcher accepts.
+type valueSet struct {
+	matcher      *labels.Matcher
+	patterns     []valuePattern // A superset. Matcher.SetMatches lacks optional parts, as in "api(-canary)?".
+	acceptsEmpty bool
+}
+
+func buildValueSets(matchers []*labels.Matcher) (sets []valueSet) {
+	for _, matcher := range matchers {
+		set := valueSet{matcher, anyValue, matcher.Matches("")}
+		if matcher.Type == labels.MatchEqual {
+			set.patterns = []valuePattern{{prefix: matcher.Value}}
+		} else if parsed, err := syntax.Parse(matcher.Value, syntax.Perl); matcher.Type == labels.MatchRegexp && err == nil {
+			set.patterns = expandPattern(parsed)
+		}
+		sets = append(sets, set)
+	}
+	return sets
+}
+
+// canOverlap returns false only if s and other have no common value.
+func (s *valueSet) canOverlap(other *valueSet) bool {
+	for _, left := range s.patterns {
+		if !left.hasWildcard {
+			if other.matcher.Matches(left.prefix) {
+				return true
+			}
+			continue
+		}
+		for _, right := range other.patterns {
+			if !right.hasWildcard && s.matcher.Matches(right.prefix) || right.hasWildcard &&
+				(strings.HasPrefix(left.prefix, right.prefix) || strings.HasPrefix(right.prefix, left.prefix)) &&
+				(strings.HasSuffix(left.suffix, right.suffix) || strings.HasSuffix(right.suffix, left.suffix)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// expandPattern returns up to maxPatternCount patterns, of which one matches each string that expression matches.
+func expandPattern(expression *syntax.Regexp) (patterns []valuePattern) {
+	switch expression.Op {
 	case syntax.OpEmptyMatch, syntax.OpBeginText, syntax.OpEndText:
-		return []string{""}
+		return []valuePattern{{}}
 	case syntax.OpLiteral:
-		if pattern.Flags&syntax.FoldCase == 0 {
-			return []string{string(pattern.Rune)}
+		if expression.Flags&syntax.FoldCase == 0 {
+			return []valuePattern{{prefix: string(expression.Rune)}}
 		}
 	case syntax.OpCharClass:
-		for bounds := range slices.Chunk(pattern.Rune, 2) {
-			for character := bounds[0]; character <= bounds[1] && len(values) <= maxListedValueCount; character++ {
-				values = append(values, string(character))
+		for bounds := range slices.Chunk(expression.Rune, 2) {
+			for character := bounds[0]; character <= bounds[1] && len(patterns) <= maxPatternCount; character++ {
+				patterns = append(patterns, valuePattern{prefix: string(character)})
 			}
 		}
 	case syntax.OpQuest, syntax.OpCapture, syntax.OpAlternate:
-		if pattern.Op == syntax.OpQuest {
-			values = []string{""}
+		if expression.Op == syntax.OpQuest {
+			patterns = []valuePattern{{}}
 		}
-		for _, part := range pattern.Sub {
-			alternatives := expandPattern(part)
-			if values = append(values, alternatives...); alternatives == nil {
-				return nil
-			}
+		for _, part := range expression.Sub {
+			patterns = append(patterns, expandPattern(part)...)
 		}
 	case syntax.OpConcat:
-		values = []string{""}
-		for _, part := range pattern.Sub {
-			prefixes, suffixes := values, expandPattern(part)
-			if values = nil; len(prefixes)*len(suffixes) > maxListedValueCount {
-				return nil
+		patterns = []valuePattern{{}}
+		for _, part := range expression.Sub {
+			heads, tails := patterns, expandPattern(part)
+			if patterns = nil; len(heads)*len(tails) > maxPatternCount {
+				tails = anyValue
 			}
-			for _, prefix := range prefixes {
-				for _, suffix := range suffixes {
-					values = append(values, prefix+suffix)
+			for _, head := range heads {
+				for _, tail := range tails {
+					patterns = append(patterns, head.appendPattern(tail))
 				}
 			}
 		}
 	default:
 	}
-	if len(values) > maxListedValueCount {
-		return nil
+	if len(patterns) == 0 || len(patterns) > maxPatternCount {
+		return anyValue
 	}
-	return values
+	return patterns
 }
