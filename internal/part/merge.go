@@ -15,12 +15,8 @@ import (
 
 const (
 	defaultTargetBytes = 64 << 20
-	// A merge sorts and writes its pending rows when they reach one of these sizes: the first at the end of an origin,
-	// so that its series stay whole, and the second anywhere.
-	targetPendingBytes = 16 << 20
-	maxPendingBytes    = 64 << 20
-	// maxMetadataBytes is the memory of the indexes of an output at which it ends, however well its rows compress.
-	maxMetadataBytes = 48 << 20
+	// DefaultBufferBytes is that of MergeOptions.BufferBytes.
+	DefaultBufferBytes = 32 << 20
 )
 
 // columnBodyReference replaces the String bodies during a merge, so that they keep their templates and are never
@@ -61,6 +57,9 @@ type MergeOptions struct {
 	GetPartition func(timeNanos int64) model.TimeRange
 	// TargetBytes is the size from which an output ends. Zero selects 64 MiB.
 	TargetBytes int64
+	// BufferBytes limits the stored size of the blocks that are read ahead. The pending rows take up to twice as much,
+	// and the indexes of an output 1.5 times. Zero selects DefaultBufferBytes.
+	BufferBytes int64
 	// Reserve, if set, is called before the decoded blocks of the inputs grow to totalBytes. After an error, the input
 	// that needs the memory is left for a later pass, which has outputs of its own. If isRequired, no other input holds
 	// memory, and the error ends the merge.
@@ -69,12 +68,13 @@ type MergeOptions struct {
 
 // Merge rewrites the rows of inputs, without sections, as parts of one tenant, signal and time
 // partition each, and passes each to emit, which can retain it. It holds at most one decoded block per input,
-// MaxPrefetchedBytes, 64 MiB of pending rows and one output in memory. It copies large blocks of logs and spans without
+// the buffers of options.BufferBytes and one output in memory. It copies large blocks of logs and spans without
 // decoding them, and reads any other block once for each partition in which the block has rows.
 func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit func(File) error) error {
 	options.TargetBytes = cmp.Or(options.TargetBytes, defaultTargetBytes)
+	options.BufferBytes = cmp.Or(options.BufferBytes, DefaultBufferBytes)
 	cursors, memory := make([]*cursor, len(inputs)), &inputMemory{reserve: options.Reserve}
-	reads := newPrefetcher(ctx)
+	reads := newPrefetcher(ctx, options.BufferBytes)
 	defer reads.close()
 	for index, input := range inputs {
 		cursors[index] = newCursor(input, &options, memory)
@@ -88,7 +88,7 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 	}()
 	m := merger{
 		targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics),
-		bodies: bodySources{},
+		bodies: bodySources{}, bufferBytes: options.BufferBytes,
 	}
 	m.cursors = cursors
 	m.yield = func() error { return admission.Yield(ctx) }
@@ -121,6 +121,7 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 // merger collects runs of rows in order, and writes them as blocks and files.
 type merger struct {
 	targetBytes int64
+	bufferBytes int64
 	emit        func(File) error
 	yield       func() error
 	pending     *block.Builder
@@ -169,18 +170,19 @@ func (m *merger) mergePass(ctx context.Context, times model.TimeRange) error {
 	return m.emitOutput(0)
 }
 
-// isPendingComplete reports whether the pending rows are written before run is added.
+// isPendingComplete reports whether the pending rows are written before run is added. It waits longer for the end of
+// an origin's points, so that its series stay whole.
 func (m *merger) isPendingComplete(run *cursor) bool {
-	sizeBytes := m.pending.SizeBytes() + m.bodyBytes
+	sizeBytes := int64(m.pending.SizeBytes() + m.bodyBytes)
 	switch {
 	case run.isCopy: // Only the rows of its own service can follow it.
 		return m.firstKey != run.key
 	case run.key != m.key && m.pending.RowCount() >= minBlockRows[m.key.signal]:
 		return true
 	case m.key.signal == model.Metrics && string(run.origin) == string(m.origin):
-		return sizeBytes >= maxPendingBytes
+		return sizeBytes >= 2*m.bufferBytes
 	default:
-		return sizeBytes >= targetPendingBytes
+		return sizeBytes >= m.bufferBytes/2
 	}
 }
 
@@ -212,7 +214,7 @@ func (m *merger) addRun(ctx context.Context, run *cursor) error {
 	if run.bodies != nil && run.isAtBlockEnd() {
 		m.retainedBytes += run.blockBytes[run.nextBlock-1]
 	}
-	if m.retainedBytes >= maxPendingBytes {
+	if m.retainedBytes >= 2*m.bufferBytes {
 		return m.writePending()
 	}
 	return nil
@@ -247,9 +249,9 @@ func (m *merger) writePending() error {
 	return err
 }
 
-// emitOutput ends the output if it has at least minBytes, or maxMetadataBytes of indexes.
+// emitOutput ends the output if it has at least minBytes, or large indexes, however well its rows compress.
 func (m *merger) emitOutput(minBytes int64) error {
-	if m.output == nil || int64(len(m.output.data)) < minBytes && m.output.getMetadataBytes() < maxMetadataBytes {
+	if m.output == nil || int64(len(m.output.data)) < minBytes && int64(m.output.getMetadataBytes()) < m.bufferBytes*3/2 {
 		return nil
 	}
 	file, err := m.output.finish(nil)

@@ -8,12 +8,8 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 )
 
-const (
-	// MaxPrefetchedBytes limits the stored size of the blocks that a merge has read ahead.
-	MaxPrefetchedBytes = 32 << 20
-	// maxConcurrentPrefetches keeps a merge from filling the connections that queries share with it.
-	maxConcurrentPrefetches = 8
-)
+// maxConcurrentPrefetches keeps a merge from filling the connections that queries share with it.
+const maxConcurrentPrefetches = 8
 
 // prefetcher reads the next block of each input of a merge in the background. Most inputs are on other nodes, and a merge
 // that waited for each round trip would leave its processor idle. Only the merge's goroutine calls its methods.
@@ -23,6 +19,7 @@ type prefetcher struct {
 	reads     sync.WaitGroup
 	slots     chan struct{}
 	usedBytes int64
+	maxBytes  int64
 }
 
 // prefetchedBlock has chunks or err once done is closed.
@@ -33,9 +30,9 @@ type prefetchedBlock struct {
 	err        error
 }
 
-func newPrefetcher(ctx context.Context) *prefetcher {
+func newPrefetcher(ctx context.Context, maxBytes int64) *prefetcher {
 	ctx, cancel := context.WithCancel(admission.DetachSlot(ctx))
-	return &prefetcher{ctx: ctx, cancel: cancel, slots: make(chan struct{}, maxConcurrentPrefetches)}
+	return &prefetcher{ctx: ctx, cancel: cancel, slots: make(chan struct{}, maxConcurrentPrefetches), maxBytes: maxBytes}
 }
 
 func (p *prefetcher) close() {
@@ -43,7 +40,7 @@ func (p *prefetcher) close() {
 	p.reads.Wait()
 }
 
-// prefetchBlock starts to read the next block that c will decode in this pass, unless that exceeds MaxPrefetchedBytes.
+// prefetchBlock starts to read the next block that c will decode in this pass, within prefetcher.maxBytes.
 func (c *cursor) prefetchBlock() {
 	offset := slices.IndexFunc(c.oldestTimes[c.nextBlock:], func(timeNanos int64) bool { return timeNanos < c.times.End })
 	if offset < 0 || c.prefetched != nil {
@@ -51,7 +48,7 @@ func (c *cursor) prefetchBlock() {
 	}
 	p, blockIndex := c.prefetcher, c.nextBlock+offset
 	info := &c.reader.blocks[blockIndex]
-	if c.shouldCopy(blockIndex) || p.usedBytes+info.SizeBytes > MaxPrefetchedBytes {
+	if c.shouldCopy(blockIndex) || p.usedBytes+info.SizeBytes > p.maxBytes {
 		return
 	}
 	next := &prefetchedBlock{blockIndex: blockIndex, done: make(chan struct{})}

@@ -1,13 +1,17 @@
-# A merge can exceed a small memory budget
+# A merge could exceed a small memory budget
 
-Status: open
+Status: fixed
 
-Known from the documents (`merge_exceeds_memory`).
+**Found by** a reading of the documents (`merge_exceeds_memory`).
 
-**Symptom.** Below 6 GiB of `node.memory_bytes`, one merge can need more than the share of all merges.
+**Symptom.** Below 6 GiB of `node.memory_bytes`, one merge could need more than the share of all merges.
 
-**Cause.** The sizes of a task and of its outputs do not depend on the budget. A reservation above the share is cut to it, and the merge runs alone.
+**Cause.** The sizes of a task, of its outputs and of its buffers did not depend on the budget. A reservation above the share is cut to it, and the merge runs alone.
 
-**Fix.** Not attempted. It needs smaller tasks and outputs for a worker with a small budget.
+**Fix.** Each of those sizes is at most 1/48 of the budget. Backpressure keeps the unscaled size of a task, so it starts no sooner. Scaling only on the
+worker was rejected: the cache of its inputs would be smaller than a task, and would fetch a small cold part again for each range.
 
-**Test.** `TestKnownBugAMergeNeedsMoreThanASmallBudget`, an expected failure. It checks the merge's estimate, not its measured memory.
+**Cost.** Below 6 GiB, there are more parts, and below 1.5 GiB, smaller blocks. A small worker under a large planner can read remote inputs once for each window.
+Below 512 MiB, the minimum of 64 MiB for decoded blocks and for indexes remains.
+
+**Test.** `TestMergeTaskFitsTheMemoryBudget`, which was an expected failure. It checks the merge's estimate, not its measured memory.

@@ -47,7 +47,7 @@ func (p *rollupProgress) observeLag(newestLeaseTime, lag time.Duration) {
 
 // computeLimits tolerates a backlog of a quarter of a task per node.
 func (p *pass) computeLimits(flushedParts []*catalog.Part) pacing.Limits {
-	taskBytes := int64(len(p.placement.Nodes)) * p.getTaskBytes()
+	taskBytes := int64(len(p.placement.Nodes)) * p.pacingTaskBytes
 	return p.estimator.Update(pacing.Sample{
 		LeaseTime: p.leaseTime, MergeDelay: p.options.MergeDelay, RollupLag: p.getMedianRollupLag(),
 		ToleratedBytes: taskBytes / 4, MinBytesPerSecond: float64(taskBytes) / maxSecondsPerTask,

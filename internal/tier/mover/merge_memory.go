@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -21,10 +22,22 @@ const (
 // errMustRunAlone ends a merge that has no memory for a single block while other merges run.
 var errMustRunAlone = errors.New("a block of the merge needs the memory of other merges")
 
+// limitToBudget returns sizeBytes, or less if a merge with outputs or buffers of that size would exceed the share of
+// all merges in memoryBytes, which is zero if unknown. That share is 16%, and a merge needs about six such sizes.
+func limitToBudget(sizeBytes, memoryBytes int64) int64 {
+	const budgetDivisor = 48
+	return min(sizeBytes, cmp.Or(memoryBytes/budgetDivisor, sizeBytes))
+}
+
+// getBufferBytes returns part.MergeOptions.BufferBytes.
+func (m *Mover) getBufferBytes() int64 {
+	return limitToBudget(part.DefaultBufferBytes, m.options.MemoryBytes)
+}
+
 // estimateMergeBytes returns the usual memory of task, and its share for a decoded block per input. The rest is the
 // indexes, the pending rows and their sorted copy, the cached inputs, and the outputs being written and stored.
 func (m *Mover) estimateMergeBytes(task *mergeTask) (totalBytes, blockBytes int64) {
-	const meanBlockBytes, pendingBytes = 4 << 20, 32 << 20
+	const meanBlockBytes = 4 << 20
 	var rawBytes, cachedBytes, indexBytes int64
 	for _, entry := range task.Inputs {
 		var inputBytes int64
@@ -38,8 +51,8 @@ func (m *Mover) estimateMergeBytes(task *mergeTask) (totalBytes, blockBytes int6
 		}
 	}
 	outputBytes := 2 * min(sumSizes(task.Inputs), m.options.TargetPartBytes)
-	cachedBytes = max(min(cachedBytes, m.getTaskBytes()), min(sumSizes(task.Inputs), part.MaxPrefetchedBytes))
-	return blockBytes + indexBytes + 2*min(rawBytes, pendingBytes) + cachedBytes + outputBytes, blockBytes
+	cachedBytes = max(min(cachedBytes, m.getTaskBytes()), min(sumSizes(task.Inputs), m.getBufferBytes()))
+	return blockBytes + indexBytes + 2*min(rawBytes, m.getBufferBytes()) + cachedBytes + outputBytes, blockBytes
 }
 
 // getMaxTailBytes limits the stored indexes of the inputs of a rewrite, all of which its planner and workers open.

@@ -55,7 +55,7 @@ func (t *mergeTask) containsKey(tenant string, signal model.Signal, service stri
 
 // mergeRows runs one merge for each set of tenants that have the same time windows.
 func (t *mergeTask) mergeRows(
-	ctx context.Context, readers []*part.Reader, targetBytes int64, memory *inputAccount, emit func(part.File) error,
+	ctx context.Context, readers []*part.Reader, options part.MergeOptions, emit func(part.File) error,
 ) error {
 	shortestAges := map[time.Duration]bool{}
 	inputs := make([]part.MergeInput, len(readers))
@@ -70,15 +70,11 @@ func (t *mergeTask) mergeRows(
 		}
 	}
 	for shortestAge := range shortestAges {
-		options := part.MergeOptions{
-			Select: func(tenant string, signal model.Signal, service string) bool {
-				return t.containsKey(tenant, signal, service) && t.Policy.getShortestAge(tenant) == shortestAge &&
-					!slices.Contains(t.ExpiredTenants, tenant)
-			},
-			GetPartition: func(timeNanos int64) model.TimeRange { return t.Policy.getWindow(shortestAge, timeNanos) },
-			TargetBytes:  targetBytes,
-			Reserve:      memory.reserve,
+		options.Select = func(tenant string, signal model.Signal, service string) bool {
+			return t.containsKey(tenant, signal, service) && t.Policy.getShortestAge(tenant) == shortestAge &&
+				!slices.Contains(t.ExpiredTenants, tenant)
 		}
+		options.GetPartition = func(timeNanos int64) model.TimeRange { return t.Policy.getWindow(shortestAge, timeNanos) }
 		if err := part.Merge(ctx, inputs, options, emit); err != nil {
 			return err
 		}
@@ -151,9 +147,10 @@ func (m *Mover) mergeAndStore(
 	var mutex sync.Mutex
 	var outputs []catalog.Part
 	unstoredBytes := admission.NewSemaphore(admission.SemaphoreOptions{Capacity: m.options.TargetPartBytes})
+	options := part.MergeOptions{TargetBytes: m.options.TargetPartBytes, BufferBytes: m.getBufferBytes(), Reserve: memory.reserve}
 	writes, writeContext := admission.NewGroup(ctx)
 	err = admission.Run(writeContext, func(ctx context.Context) error {
-		return task.mergeRows(ctx, readers, m.options.TargetPartBytes, memory, func(file part.File) error {
+		return task.mergeRows(ctx, readers, options, func(file part.File) error {
 			weight := max(int64(len(file.Data)), m.options.TargetPartBytes/(2*maxJobsPerNode))
 			if err := unstoredBytes.Acquire(ctx, "", weight); err != nil {
 				return err

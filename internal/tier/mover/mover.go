@@ -28,7 +28,7 @@ type Options struct {
 	// MergeDelay is how long flushed parts accumulate before they are merged. The default is half of HotAge,
 	// within 2 s to 1 min.
 	MergeDelay               time.Duration
-	TargetPartBytes          int64         // Size at which a rewrite ends an output. Default 128 MiB.
+	TargetPartBytes          int64         // Size at which a rewrite ends an output. Default 128 MiB. MemoryBytes can lower it.
 	RewriteConcurrency       int           // Merges at once on this node. Default: see getMergeSlotCount.
 	MemoryBytes              int64         // The memory budget of this node.
 	RebalanceBytesPerSecond  int64         // Cluster-wide, for drains, refills and rebalancing. Default 64 MiB/s.
@@ -75,6 +75,8 @@ type Mover struct {
 	planner        *planner
 	objectScrubber *objectScrubber
 	coldHorizon    *coldHorizon
+	// pacingTaskBytes is getTaskBytes without limitToBudget, so that a small budget does not slow ingest sooner.
+	pacingTaskBytes int64
 
 	mergeSlots      *semaphore.Weighted
 	coldMergeSlots  *semaphore.Weighted           // Apart from mergeSlots, which a slow bucket must not occupy.
@@ -134,6 +136,8 @@ func New(store *tier.Store, options Options) *Mover {
 		mergeSlots:     semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 		coldMergeSlots: semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 	}
+	mover.pacingTaskBytes = mover.getTaskBytes()
+	mover.options.TargetPartBytes = limitToBudget(options.TargetPartBytes, options.MemoryBytes)
 	mover.planner, mover.objectScrubber = newPlanner(mover), &objectScrubber{Mover: mover}
 	rpc.Register(store.Transport, pacingMethod, mover.planner.exchangeLimits)
 	rpc.Register(store.Transport, mergeMethod, func(ctx context.Context, task mergeTask) ([]catalog.Part, error) {
