@@ -14,30 +14,36 @@ import (
 )
 
 const (
-	// readTimeout is the time after which a read without a response is refused, once its tenant's reads have a backlog.
+	// readTimeout is the time after which a read without a response is refused, once reads have a backlog on any node.
 	readTimeout = 40 * time.Second
-	// maxOverdueCount reads of a tenant continue after readTimeout, the oldest first, so that some always finish.
-	maxOverdueCount = 4
+	// maxOverdueCount reads of a tenant continue after readTimeout, the oldest first, so that some finish. None does
+	// under admission.PressureStarved.
+	maxOverdueCount      = 4
+	overdueCheckInterval = time.Second
 )
 
 var errReadTimeout = model.Errorf(model.CodeRateLimited,
-	"the read has no result after timeout=%s, and older reads of its tenant queue on this node", readTimeout)
+	"the read has no result after timeout=%s, and the cluster is overloaded", readTimeout)
 
 // serveWithDeadline calls handler, and returns errReadTimeout instead of its response if it misses readTimeout.
-// overdueReads has maxOverdueCount for each tenant.
-func serveWithDeadline(
-	writer http.ResponseWriter, request *http.Request, admittedRequest *admission.Request,
-	overdueReads *admission.Semaphore, handler Handler,
+func (r *Router) serveWithDeadline(
+	writer http.ResponseWriter, request *http.Request, admittedRequest *admission.Request, handler Handler,
 ) error {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	response, tenant := &refusableWriter{ResponseWriter: writer}, GetTenant(request)
 	timer := time.AfterFunc(readTimeout, func() {
+		isExempt := false
 		for ctx.Err() == nil && !response.isStarted() {
-			if overdueReads.Acquire(ctx, tenant, 1) == nil {
-				<-ctx.Done()
-				overdueReads.Release(tenant, 1)
-			} else if admittedRequest.CheckBacklog() != nil && response.settleOutcome(responseRefused) {
+			if isExempt {
+				_ = admission.Sleep(ctx, overdueCheckInterval) // The loop checks ctx.
+			} else if isExempt = r.overdueReads.Acquire(ctx, tenant, 1) == nil; isExempt {
+				context.AfterFunc(ctx, func() { r.overdueReads.Release(tenant, 1) })
+			}
+			pressure := r.options.GetPressure()
+			isRefused := pressure == admission.PressureStarved ||
+				!isExempt && (pressure == admission.PressureBacklog || admittedRequest.CheckBacklog() != nil)
+			if isRefused && ctx.Err() == nil && response.settleOutcome(responseRefused) {
 				cancel()
 			}
 		}
@@ -52,10 +58,10 @@ func serveWithDeadline(
 	return err
 }
 
-// newOverdueReads returns the semaphore of serveWithDeadline, whose timeout is the interval of its checks.
+// newOverdueReads returns the semaphore of serveWithDeadline, which has maxOverdueCount for each tenant.
 func newOverdueReads() *admission.Semaphore {
 	return admission.NewSemaphore(admission.SemaphoreOptions{
-		QueueLimits: admission.QueueLimits{Resource: "overdue reads", Timeout: time.Second},
+		QueueLimits: admission.QueueLimits{Resource: "overdue reads", Timeout: overdueCheckInterval},
 		Capacity:    math.MaxInt32, GetTenantLimit: func(string) int64 { return maxOverdueCount },
 	})
 }

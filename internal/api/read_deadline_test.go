@@ -17,14 +17,20 @@ func TestOnlyQueuedReadsWithoutAResponseMissTheirDeadline(t *testing.T) {
 		name                string
 		workingBytes        int64 // The reads that fit the pool run at once.
 		isStreamed          bool
+		pressure            admission.Pressure
 		expectedAnswerCount int
 	}{
-		{"backlog", 20 << 20, false, maxOverdueCount},
-		{"slow reads without a backlog", 1, false, requestCount},
-		{"streams with a backlog", 20 << 20, true, requestCount},
+		{"backlog", 20 << 20, false, admission.PressureNone, maxOverdueCount},
+		{"slow reads without a backlog", 1, false, admission.PressureHigh, requestCount},
+		{"backlog on another node", 1, false, admission.PressureBacklog, maxOverdueCount},
+		{"starved cluster", 1, false, admission.PressureStarved, 0},
+		{"streams with a backlog", 20 << 20, true, admission.PressureStarved, requestCount},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			router := NewRouter(Options{Admission: admission.NewController(admission.Options{MemoryBytes: 1 << 30})})
+			router := NewRouter(Options{
+				Admission:   admission.NewController(admission.Options{MemoryBytes: 1 << 30}),
+				GetPressure: func() admission.Pressure { return testCase.pressure },
+			})
 			serve := func(writer http.ResponseWriter, request *http.Request) error {
 				if testCase.isStreamed {
 					writer.WriteHeader(http.StatusOK)
@@ -45,7 +51,8 @@ func TestOnlyQueuedReadsWithoutAResponseMissTheirDeadline(t *testing.T) {
 					isRefused := response.Code == http.StatusTooManyRequests && time.Since(startTime) <= readTimeout+time.Second
 					// The last refusals end the backlog, which spares a few more reads.
 					if index < testCase.expectedAnswerCount && !isAnswered || !isAnswered && !isRefused ||
-						testCase.expectedAnswerCount < requestCount && index == requestCount/2 && !isRefused {
+						testCase.expectedAnswerCount < requestCount && index == requestCount/2 && !isRefused ||
+						testCase.expectedAnswerCount == 0 && !isRefused {
 						t.Errorf("%s: index=%d status=%d body=%q", testCase.name, index, response.Code, response.Body)
 					}
 				})

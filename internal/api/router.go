@@ -50,6 +50,8 @@ type Options struct {
 	Keyring         *auth.Keyring         // Nil accepts every request, unless there are Users.
 	Users           *auth.Users           // Optional.
 	Audit           *audit.Log            // Optional.
+	// GetPressure returns that of the cluster. Nil means admission.PressureNone.
+	GetPressure func() admission.Pressure
 	// LoopbackOnly refuses other Host headers, so that a web page cannot reach the node by DNS rebinding.
 	LoopbackOnly bool
 	Registerer   prometheus.Registerer // Optional.
@@ -70,6 +72,9 @@ type Router struct {
 
 // NewRouter returns a Router that serves only /ready.
 func NewRouter(options Options) *Router {
+	if options.GetPressure == nil {
+		options.GetPressure = func() admission.Pressure { return admission.PressureNone }
+	}
 	factory := promauto.With(options.Registerer)
 	router := &Router{
 		options: options, mux: http.NewServeMux(), crossOrigin: http.NewCrossOriginProtection(),
@@ -180,7 +185,7 @@ func (r *Router) serveAuthorized(
 	response := &progressWriter{ResponseWriter: writer, ctx: ctx}
 	var err error
 	if class == admission.Read && scope == ScopeRead {
-		err = serveWithDeadline(response, request, admittedRequest, r.overdueReads, handler)
+		err = r.serveWithDeadline(response, request, admittedRequest, handler)
 	} else {
 		err = handler(response, request)
 	}

@@ -13,7 +13,8 @@ import (
 
 const (
 	// During overload, a limit falls by one for each targetLatency of an analysis, and rises by one for each faster
-	// analysis. It therefore settles where half of them take targetLatency. Without overload, slow ones raise it too.
+	// analysis. It therefore settles where half of them take targetLatency. Slow ones raise it too, but only
+	// under admission.PressureNone.
 	targetLatency                          = 2 * time.Second
 	minAnalysisLimit, initialAnalysisLimit = 2, 12
 	// limitLifetime is how long a limit outlasts its last analysis, so that it applies to the next burst.
@@ -38,9 +39,9 @@ type analysisKind struct {
 }
 
 // concurrencyLimits adapts the number of analyses that a node coordinates to what an overloaded cluster finishes in
-// targetLatency. A limit applies at all times, because isOverloaded follows a burst only after seconds.
+// targetLatency. A limit applies at all times, because getPressure follows a burst only after seconds.
 type concurrencyLimits struct {
-	isOverloaded func() bool
+	getPressure func() admission.Pressure
 
 	mutex sync.Mutex
 	kinds map[analysisKind]*concurrencyLimit // Those that have had analyses within limitLifetime.
@@ -62,15 +63,26 @@ type analysisTurn struct {
 	initialSuccessCount int // concurrencyLimit.successCount at its arrival.
 }
 
+// runningAnalysis is the result of startAnalysis.
+type runningAnalysis struct {
+	ctx context.Context // errPreempted ends it.
+	// hasDeadline reports whether overload ends the analysis once it is overdue. The oldest of its kind is exempt while
+	// the cluster serves all requests, so that one that always needs longer can succeed beside others.
+	hasDeadline func() bool
+	finish      func(error)
+}
+
+func (c *concurrencyLimits) isOverloaded() bool { return c.getPressure() >= admission.PressureBacklog }
+
 // startAnalysis waits for the limit of kind, and counts an analysis until finish, which gets its error. It returns
-// CodeRateLimited if the wait is too long. The analysis must run under the returned context, which errPreempted ends.
+// CodeRateLimited if the wait is too long, or would end after requestTimeout from receivedAt.
 func (c *concurrencyLimits) startAnalysis(
-	ctx context.Context, kind analysisKind,
-) (_ context.Context, finish func(error), err error) {
+	ctx context.Context, kind analysisKind, receivedAt time.Time,
+) (runningAnalysis, error) {
 	turn := &analysisTurn{granted: make(chan struct{})}
-	state, err := c.acquireTurn(ctx, kind, turn)
+	state, err := c.acquireTurn(ctx, kind, turn, requestTimeout-time.Since(receivedAt))
 	if err != nil {
-		return nil, nil, err
+		return runningAnalysis{}, err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	c.mutex.Lock()
@@ -85,18 +97,25 @@ func (c *concurrencyLimits) startAnalysis(
 		if isSlow = true; index < 0 {
 			return
 		}
-		if c.isOverloaded() {
+		if pressure := c.getPressure(); pressure >= admission.PressureBacklog {
 			state.reduceLimit()
 			if overloadDuration += targetLatency; overloadDuration >= preemptionDelay && index >= state.limit {
 				cancel(errPreempted)
 			}
-		} else {
+		} else if pressure == admission.PressureNone {
 			state.raiseLimit()
 			state.grantTurns()
 		}
 		timer.Reset(targetLatency)
 	})
-	return ctx, func(err error) {
+	hasDeadline := func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		pressure := c.getPressure()
+		return pressure == admission.PressureStarved || pressure == admission.PressureBacklog &&
+			(slices.Index(state.running, turn) > 0 || time.Since(state.refusedAt) < requestTimeout)
+	}
+	return runningAnalysis{ctx, hasDeadline, func(err error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		timer.Stop()
@@ -111,14 +130,14 @@ func (c *concurrencyLimits) startAnalysis(
 		state.running = slices.DeleteFunc(state.running, func(other *analysisTurn) bool { return other == turn })
 		state.finishedAt = time.Now()
 		state.grantTurns()
-	}, nil
+	}}, nil
 }
 
 func (c *concurrencyLimits) acquireTurn(
-	ctx context.Context, kind analysisKind, turn *analysisTurn,
+	ctx context.Context, kind analysisKind, turn *analysisTurn, maxWait time.Duration,
 ) (*concurrencyLimit, error) {
 	state, timeout := c.enqueueTurn(kind, turn)
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	waitContext, cancel := context.WithTimeout(ctx, min(timeout, maxWait))
 	defer cancel()
 	// The queue tells the outcome, also of a grant beside the timeout.
 	_ = admission.WaitForClose(waitContext, turn.granted)

@@ -2,7 +2,6 @@ package investigate
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -10,15 +9,15 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 // simulatedCluster shares one processor among its analyses.
 type simulatedCluster struct {
-	limits    concurrencyLimits
-	processor chan struct{}
-	requests  sync.WaitGroup
+	limits       concurrencyLimits
+	processor    chan struct{}
+	requests     sync.WaitGroup
+	basePressure admission.Pressure // Without the analyses.
 
 	mutex                    sync.Mutex
 	runningCount             int
@@ -30,7 +29,9 @@ func newSimulatedCluster() *simulatedCluster {
 		processor: make(chan struct{}, 1),
 		latencies: map[analysisKind][]time.Duration{}, refusalDelays: map[analysisKind][]time.Duration{},
 	}
-	c.limits.isOverloaded = func() bool { return c.addRunning(0) > 1 }
+	c.limits.getPressure = func() admission.Pressure {
+		return max(c.basePressure, selectValue(c.addRunning(0) > 1, admission.PressureBacklog, admission.PressureNone))
+	}
 	return c
 }
 
@@ -46,9 +47,9 @@ func (c *simulatedCluster) startRequest(t *testing.T, kind analysisKind, bucketD
 	const sliceDuration = 10 * time.Millisecond
 	c.requests.Go(func() {
 		startTime, durations := time.Now(), c.refusalDelays
-		ctx, finish, err := c.limits.startAnalysis(t.Context(), kind)
+		analysis, err := c.limits.startAnalysis(t.Context(), kind, startTime)
 		if err == nil {
-			_, err = runWithDeadline(ctx, startTime, c.limits.isOverloaded, func(ctx context.Context) (*struct{}, error) {
+			_, err = runWithDeadline(analysis.ctx, startTime, analysis.hasDeadline, func(ctx context.Context) (*struct{}, error) {
 				_ = admission.Sleep(ctx, bucketDelay) // The result is the error of ctx.
 				c.addRunning(1)
 				defer c.addRunning(-1)
@@ -59,7 +60,7 @@ func (c *simulatedCluster) startRequest(t *testing.T, kind analysisKind, bucketD
 				}
 				return nil, ctx.Err()
 			})
-			finish(err)
+			analysis.finish(err)
 		}
 		if err == nil {
 			durations = c.latencies
@@ -132,7 +133,7 @@ func TestConcurrencyLimitDelaysNeitherBurstsNorWaitsForTheBucket(t *testing.T) {
 func TestRefusedInvestigationPinsNoSnapshot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := NewService(ServiceOptions{Engine: &Engine{}}) // Without Snapshots, a pin would panic.
-		service.limits.isOverloaded = func() bool { return true }
+		service.limits.getPressure = func() admission.Pressure { return admission.PressureBacklog }
 		service.limits.kinds = map[analysisKind]*concurrencyLimit{{"tenant", true}: {running: []*analysisTurn{{}}, limit: 1}}
 		if _, err := service.Investigate(t.Context(), "tenant", Request{}); !model.HasCode(err, model.CodeRateLimited) {
 			t.Errorf("error=%v, expected a refusal", err)
@@ -189,18 +190,43 @@ func TestRetryAfterFollowsTheRateOfRefusals(t *testing.T) {
 	})
 }
 
-func TestKnownBugWaitsForRollupsHaveNoDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const rebuildDelay = time.Minute // The overload signal cannot tell it from a wait for the bucket.
-		cluster, startTime := newSimulatedCluster(), time.Now()
-		for range initialAnalysisLimit {
-			cluster.startRequest(t, analysisKind{tenant: "tenant"}, rebuildDelay, 0)
-		}
-		cluster.requests.Wait()
-		var violation error
-		if elapsed := time.Since(startTime); elapsed > requestTimeout {
-			violation = fmt.Errorf("concurrent requests took elapsed=%s, above timeout=%s", elapsed, requestTimeout)
-		}
-		knownbugtest.ExpectFailure(t, "investigations_collapse_around_zone_outage", violation)
-	})
+// The analyses wait without using a processor, as they do for rollups, the catalog or the bucket.
+func TestPressureBoundsAnalysesThatWait(t *testing.T) {
+	const requestCount, delay = 2 * initialAnalysisLimit, time.Minute
+	for pressure, expectedAnswerCount := range map[admission.Pressure]int{
+		admission.PressureNone: requestCount, admission.PressureHigh: initialAnalysisLimit,
+		admission.PressureBacklog: 0, admission.PressureStarved: 0,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, kind := newSimulatedCluster(), analysisKind{tenant: "tenant"}
+			cluster.basePressure = pressure
+			for range requestCount {
+				cluster.startRequest(t, kind, delay, 0)
+			}
+			cluster.requests.Wait()
+			delays := slices.Concat(cluster.refusalDelays[kind], []time.Duration{0})
+			if count := len(cluster.latencies[kind]); count != expectedAnswerCount || slices.Max(delays) > requestTimeout {
+				t.Errorf("pressure=%d: answer_count=%d, expected %d; refusal_delays=%v", pressure, count, expectedAnswerCount, delays)
+			}
+		})
+	}
+}
+
+func TestLongAnalysisFinishesBesideOthersUnlessTheClusterIsStarved(t *testing.T) {
+	for pressure, expectsAnswer := range map[admission.Pressure]bool{admission.PressureBacklog: true, admission.PressureStarved: false} {
+		synctest.Test(t, func(t *testing.T) {
+			const duration = 10 * time.Minute
+			cluster, kind := newSimulatedCluster(), analysisKind{tenant: "tenant"}
+			cluster.basePressure = pressure
+			cluster.startRequest(t, kind, duration, 0)
+			for range duration / time.Second {
+				time.Sleep(time.Second)
+				cluster.startRequest(t, kind, 900*time.Millisecond, 0)
+			}
+			cluster.requests.Wait()
+			if isAnswered := slices.Max(cluster.latencies[kind]) == duration; isAnswered != expectsAnswer {
+				t.Errorf("pressure=%d: is_answered=%t, refusal_delays=%v", pressure, isAnswered, cluster.refusalDelays[kind])
+			}
+		})
+	}
 }

@@ -17,32 +17,41 @@ const (
 	// before the rollups forget the epoch of a new snapshot, after which a delayed investigation would need rows and
 	// delay the others further.
 	requestTimeout = limitQueueTimeout + analysisTimeout
+	// minStoreTimeout is the time for storing a result that remains after an analysis of any duration.
+	minStoreTimeout = 3 * time.Second
 )
 
 // errAnalysisTimeout is CodeRateLimited, which no layer repeats on another node.
 var errAnalysisTimeout = model.Errorf(model.CodeRateLimited,
-	"the analysis exceeded timeout=%s while investigations overload the cluster; a retry reuses the rebuilt rollups", analysisTimeout)
+	"the analysis exceeded timeout=%s while the cluster is overloaded; a retry reuses the rebuilt rollups", analysisTimeout)
 
-// runWithDeadline cancels analyze once it delaysOthers and has run for analysisTimeout, or requestTimeout has passed
+// runWithDeadline cancels analyze once it hasDeadline and has run for analysisTimeout, or requestTimeout has passed
 // since receivedAt, and then returns no result. So an investigation that always needs longer, or waits for the bucket,
 // can succeed.
 func runWithDeadline[Result any](
-	ctx context.Context, receivedAt time.Time, delaysOthers func() bool, analyze func(context.Context) (*Result, error),
+	ctx context.Context, receivedAt time.Time, hasDeadline func() bool, analyze func(context.Context) (*Result, error),
 ) (*Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(min(analysisTimeout, requestTimeout-time.Since(receivedAt)), func() {
-		for ctx.Err() == nil && !delaysOthers() {
-			_ = admission.Sleep(ctx, time.Second) // The loop checks ctx.
-		}
-		cancel(errAnalysisTimeout)
-	})
+	timer := cancelWhenOverdue(ctx, cancel, min(analysisTimeout, requestTimeout-time.Since(receivedAt)), hasDeadline)
 	defer timer.Stop()
 	result, err := analyze(ctx)
 	if cause := context.Cause(ctx); cause != nil {
 		return nil, cause
 	}
 	return result, err
+}
+
+// cancelWhenOverdue cancels ctx with errAnalysisTimeout at the first time after timeout at which hasDeadline is true.
+func cancelWhenOverdue(
+	ctx context.Context, cancel context.CancelCauseFunc, timeout time.Duration, hasDeadline func() bool,
+) *time.Timer {
+	return time.AfterFunc(timeout, func() {
+		for ctx.Err() == nil && !hasDeadline() {
+			_ = admission.Sleep(ctx, time.Second) // The loop checks ctx.
+		}
+		cancel(errAnalysisTimeout)
+	})
 }
 
 // runOverview is runWithDeadline among the overviews of tenant. After restarts, those under earlier snapshots need rows in
@@ -52,8 +61,10 @@ func (s *Service) runOverview(
 ) (*Overview, error) {
 	s.overviews.addCount(tenant, 1)
 	defer s.overviews.addCount(tenant, -1)
-	delaysOthers := func() bool { return s.overviews.hasSeveral(tenant) && s.limits.isOverloaded() }
-	return runWithDeadline(ctx, time.Now(), delaysOthers, compute)
+	hasDeadline := func() bool {
+		return s.limits.getPressure() == admission.PressureStarved || s.overviews.hasSeveral(tenant) && s.limits.isOverloaded()
+	}
+	return runWithDeadline(ctx, time.Now(), hasDeadline, compute)
 }
 
 // GetOverview is Engine.GetOverview with a deadline.

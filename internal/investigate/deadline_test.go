@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -36,7 +37,9 @@ func TestDeadlineEndsAnAnalysisOnlyBesideOthers(t *testing.T) {
 func TestDeadlineEndsAnOverviewBesideAnotherOfItsTenantDuringOverload(t *testing.T) {
 	for _, isOverloaded := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			service := Service{limits: concurrencyLimits{isOverloaded: func() bool { return isOverloaded }}}
+			service := Service{limits: concurrencyLimits{getPressure: func() admission.Pressure {
+				return selectValue(isOverloaded, admission.PressureBacklog, admission.PressureNone)
+			}}}
 			var requests sync.WaitGroup
 			for index, tenant := range []string{"busy", "other", "busy"} {
 				time.Sleep(time.Second)
@@ -62,6 +65,34 @@ func TestDeadlineCountsEarlierAttempts(t *testing.T) {
 				func(ctx context.Context) (*report.Result, error) { return nil, admission.Sleep(ctx, time.Hour) })
 			if elapsed := time.Since(startTime); elapsed != expected || !model.HasCode(err, model.CodeRateLimited) {
 				t.Errorf("age=%s: error=%v after elapsed=%s, expected a refusal after %s", age, err, elapsed, expected)
+			}
+		})
+	}
+}
+
+func TestDeadlineIncludesTheAttemptsToStoreAResult(t *testing.T) {
+	const commitDelay = 15 * time.Second // Only the last attempt waits that long.
+	for _, testCase := range []struct {
+		pressure         admission.Pressure
+		age, expectedAge time.Duration // expectedAge is that of a refusal, or zero.
+	}{
+		{admission.PressureNone, time.Second, 0},
+		{admission.PressureBacklog, time.Second, requestTimeout},
+		{admission.PressureBacklog, time.Hour, time.Hour + minStoreTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			service := NewService(ServiceOptions{
+				Engine: &Engine{},
+				Write: func(ctx context.Context, _ ingest.Request) (ingest.Result, error) {
+					return ingest.Result{}, admission.Sleep(ctx, commitDelay)
+				},
+			})
+			service.limits.getPressure = func() admission.Pressure { return testCase.pressure }
+			receivedAt := time.Now().Add(-testCase.age)
+			_, err := service.storeResult(t.Context(), "tenant", new(report.Result), receivedAt)
+			isRefused := model.HasCode(err, model.CodeRateLimited) && time.Since(receivedAt) == testCase.expectedAge
+			if testCase.expectedAge == 0 && err != nil || testCase.expectedAge > 0 && !isRefused {
+				t.Errorf("error=%v at age=%s with %+v", err, time.Since(receivedAt), testCase)
 			}
 		})
 	}

@@ -88,7 +88,7 @@ func NewService(options ServiceOptions) *Service {
 			QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: time.Millisecond},
 			Capacity:    maxRunningCount, GetTenantLimit: getTenantLimit,
 		}),
-		active: active, limits: concurrencyLimits{isOverloaded: options.Engine.Rollups.HasBackloggedOwner},
+		active: active, limits: concurrencyLimits{getPressure: options.Engine.Rollups.GetPressure},
 		durations: promauto.With(options.Registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "epochstore_investigation_duration_seconds",
 			Help:    "Time from the snapshot to the stored result, by verdict.",
@@ -122,48 +122,73 @@ func (s *Service) coordinateInvestigation(
 		receivedAt = time.Now()
 	}
 	// The limit precedes the pin, so that a refusal costs no commit, and a wait does not age the snapshot.
-	analysisContext, finish, err := s.limits.startAnalysis(ctx, analysisKind{tenant, request.Service == ""})
+	analysis, err := s.limits.startAnalysis(ctx, analysisKind{tenant, request.Service == ""}, receivedAt)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { finish(err) }()
-	snapshot, err := s.acquireSnapshot(ctx, tenant, request)
-	if err != nil {
-		return nil, err
-	}
-	timer.endStep("pin")
+	defer func() { analysis.finish(err) }()
+	var ownPin *catalog.Snapshot
 	defer func() {
-		// Nobody learns the ID of the pin of a failed investigation. If this release fails too, the lease ends the pin.
-		if err != nil && request.Snapshot == "" {
-			releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-			defer cancel()
-			_ = s.snapshots.Release(releaseContext, tenant, snapshot.ID)
+		if err != nil && ownPin != nil {
+			s.releasePin(ctx, *ownPin)
 		}
 	}()
 	defer admission.RecoverPanic(&err)
-	startTime := time.Now()
-	result, err := s.analyzeInTurn(analysisContext, snapshot, request, receivedAt)
+	var startTime time.Time
+	result, err := runWithDeadline(analysis.ctx, receivedAt, analysis.hasDeadline, func(ctx context.Context) (*report.Result, error) {
+		snapshot, err := s.acquireSnapshot(ctx, tenant, request)
+		if err != nil {
+			return nil, err
+		}
+		if request.Snapshot == "" {
+			ownPin = &snapshot
+		}
+		timer.endStep("pin")
+		startTime = time.Now()
+		if err := s.active.Acquire(ctx, tenant, 1); err != nil {
+			return nil, err
+		}
+		defer s.active.Release(tenant, 1)
+		return s.Analyze(ctx, snapshot, request)
+	})
 	if err != nil {
 		return nil, err
 	}
 	timer = s.startSteps()
-	encodedMessage, err = s.Results.Put(ctx, tenant, result)
+	encodedMessage, err = s.storeResult(ctx, tenant, result, receivedAt)
 	timer.endStep("store")
 	s.durations.WithLabelValues(result.Verdict).Observe(time.Since(startTime).Seconds())
 	return encodedMessage, err
 }
 
-func (s *Service) analyzeInTurn(
-	ctx context.Context, snapshot catalog.Snapshot, request Request, receivedAt time.Time,
-) (*report.Result, error) {
-	delaysOthers := func() bool { return s.active.GetHeldWeight(snapshot.Tenant) > 1 && s.limits.isOverloaded() }
-	return runWithDeadline(ctx, receivedAt, delaysOthers, func(ctx context.Context) (*report.Result, error) {
-		if err := s.active.Acquire(ctx, snapshot.Tenant, 1); err != nil {
-			return nil, err
-		}
-		defer s.active.Release(snapshot.Tenant, 1)
-		return s.Analyze(ctx, snapshot, request)
-	})
+// storeResult is resultstore.Store.Put, whose attempts on slow shards can take over a minute, within requestTimeout.
+func (s *Service) storeResult(
+	ctx context.Context, tenant string, result *report.Result, receivedAt time.Time,
+) (json.RawMessage, error) {
+	timeout := max(requestTimeout-time.Since(receivedAt), minStoreTimeout)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer cancelWhenOverdue(ctx, cancel, timeout, s.limits.isOverloaded).Stop()
+	encodedMessage, err := s.Results.Put(ctx, tenant, result)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return encodedMessage, nil
+}
+
+// releasePin ends the pin of a failed investigation, whose ID nobody learns. If that fails too, the lease ends it.
+// During overload, the response does not wait for the catalog.
+func (s *Service) releasePin(ctx context.Context, snapshot catalog.Snapshot) {
+	release := func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		defer cancel()
+		_ = s.snapshots.Release(ctx, snapshot.Tenant, snapshot.ID)
+	}
+	if s.limits.isOverloaded() {
+		go release()
+	} else {
+		release()
+	}
 }
 
 func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Request) (catalog.Snapshot, error) {

@@ -60,7 +60,7 @@ func (n *node) createServers() servers {
 		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: n.credentials.keyring, Users: n.credentials.users, Audit: n.auditLog,
 		Admission: n.admission, Registerer: n.registry,
 		LoopbackOnly: !security.HasAuthentication() && !security.AllowUnauthenticated, CheckReady: n.checkReady,
-		Clock: n.control.Clock(),
+		Clock: n.control.Clock(), GetPressure: n.rollups.GetPressure,
 	})
 	n.registerAdministration(router)
 	n.registerInterfaces(router)

@@ -43,6 +43,8 @@ const (
 type readinessReport struct {
 	Levels []readiness    `cbor:"1,keyasint"` // By partition.
 	Load   admission.Load `cbor:"2,keyasint"`
+	// IsFilling is true while reads wait for the rebuild of a gap.
+	IsFilling bool `cbor:"3,keyasint,omitempty"`
 
 	receivedAt time.Time
 }
@@ -91,12 +93,12 @@ func (s *replicaSet) iteratePartitionGaps(gaps segment.Regions) iter.Seq[gapLaye
 	}
 }
 
-func (s *replicaSet) handleReadiness(context.Context, struct{}) (readinessReport, error) {
+func (s *Store) handleReadiness(context.Context, struct{}) (readinessReport, error) {
 	levels := make([]readiness, PartitionCount)
 	for _, r := range s.listReplicas() {
 		levels[r.partition] = s.assessReplica(r)
 	}
-	return readinessReport{Levels: levels, Load: *cmp.Or(s.load.Load(), &admission.Load{})}, nil
+	return readinessReport{Levels: levels, Load: *cmp.Or(s.load.Load(), &admission.Load{}), IsFilling: s.fillingCount.Load() > 0}, nil
 }
 
 func (p *placement) recordRead() {
@@ -105,19 +107,33 @@ func (p *placement) recordRead() {
 	p.readAt = time.Now()
 }
 
-// HasBackloggedOwner reports whether investigations queue for the processors of a node that is not avoided.
-func (r *Reader) HasBackloggedOwner() bool {
+// GetPressure returns the admission.Pressure of the nodes that are not avoided.
+func (r *Reader) GetPressure() admission.Pressure {
 	if r.store == nil {
-		return false
+		return admission.PressureNone
 	}
 	current := r.store.placement.getAssignment()
+	if current.reports == nil { // There are none before model.Version050.
+		return cmp.Or(r.store.load.Load(), &admission.Load{}).GetPressure()
+	}
+	var pressures []admission.Pressure
 	for node, report := range current.reports {
-		if report.Load.HasBacklog() && current.penalties[node] < avoidance.Degraded {
-			return true
+		if current.penalties[node] < avoidance.Degraded || node == r.store.self.ID {
+			pressures = append(pressures, report.getPressure())
 		}
 	}
-	ownLoad := r.store.load.Load() // There are no reports before model.Version050.
-	return ownLoad != nil && ownLoad.HasBacklog()
+	return admission.CombinePressures(pressures)
+}
+
+// getPressure includes the waits for rollups, during which a read needs no processor but is as late.
+func (r readinessReport) getPressure() admission.Pressure {
+	switch {
+	case slices.Contains(r.Levels, replicaLagging):
+		return admission.PressureStarved
+	case r.IsFilling:
+		return max(r.Load.GetPressure(), admission.PressureBacklog)
+	}
+	return r.Load.GetPressure()
 }
 
 // selectFreshReports returns the reports that need no poll.

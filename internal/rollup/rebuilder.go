@@ -162,7 +162,9 @@ func (b *rebuilder) runNextStep(ctx context.Context, job *rebuildJob, isAwaited 
 		class = b.selectBackgroundClass(job, times)
 	}
 	if class != admission.Investigation {
-		tenant = job.tenant
+		if job.usesRows { // A copy does not queue behind the queries of its tenant.
+			tenant = job.tenant
+		}
 		b.cancelSlowStep.Store(&cancel)
 		if b.fillingCount.Load() > 0 {
 			return nil
@@ -180,19 +182,15 @@ func (b *rebuilder) runNextStep(ctx context.Context, job *rebuildJob, isAwaited 
 
 // selectBackgroundClass returns the priority of a step for which no read waits. The rows of whole partitions cost as
 // much as their ingest, so they get only idle slots. Other steps are small, and urgent for the newest cells of an
-// owner.
+// owner. None has the class admission.Merge, whose memory the merges of a backlog hold without interruption.
 func (b *rebuilder) selectBackgroundClass(job *rebuildJob, times model.TimeRange) admission.Class {
 	current := b.placement.getAssignment()
 	isOwned := func(selectedScope scope) bool { return current.findOwner(selectedScope.Partition).ID == b.self.ID }
 	isRecent := times.End > b.options.Catalog.State().GetNewestEpoch().SealedAt-summary.HourNanos
-	switch {
-	case job.usesRows && job.isPartition:
-		return admission.Read
-	case isRecent && slices.ContainsFunc(job.scopes, isOwned):
+	if isRecent && (!job.usesRows || !job.isPartition) && slices.ContainsFunc(job.scopes, isOwned) {
 		return admission.Investigation
-	default:
-		return admission.Merge
 	}
+	return admission.Read
 }
 
 // isLagging reports whether a replica is more than maxRebuildLag behind the newest epoch.

@@ -10,18 +10,15 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Ends that coverage misses or misdates](ends-that-are-missed.md)
 - [A fact about a pod ends its namesake in another namespace](facts-ignore-namespace.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
-- [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [A late source is listed as current after an empty batch](late-source-is-current-after-empty-batch.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
-- [A merge can exceed a small memory budget](merge-exceeds-memory.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A label that a query has renamed keeps an erased value](renamed-label-keeps-erased-value.md)
 - [The margins of redundant servers make large instant queries fail](replica-margins-exceed-query-memory.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
-- [Rule groups that record one metric name wait for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
 ## Limits
@@ -350,6 +347,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Figures contradicted the data](investigation-wrong-figures.md)
 - [Impact counts ignored counter resets and unequal sampling](investigation-wrong-impact-counts.md)
 - [One limit stands for all containers of a service](investigation-wrong-resource-limit.md)
+- [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [Investigations delayed the alerts of other tenants](investigations-starve-alert-rules.md)
 - [Jaeger's dependencies omitted a parent outside the range](jaeger-dependencies-omit-distant-parents.md)
 - [Sampled Jaeger dependencies differed between requests](jaeger-dependencies-vary-under-pin.md)
@@ -403,6 +401,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A Loki tail omitted lines without `dropped_entries`](loki-tail-omits-lines-silently.md)
 - [A Loki tail omitted lines that were over 2 minutes late](loki-tail-omits-very-late-lines.md)
 - [A long attribute key exhausted each leader](long-attribute-key-kills-each-leader.md)
+- [An investigation that needs over 30 s never succeeded beside others](long-investigation-gets-503.md)
 - [Long words in log lines stopped the flushes of a shard](long-log-words-block-flushes.md)
 - [Long series exceeded the budget in flushes and merges](long-series-exceed-memory-budget.md)
 - [A long service name stalled the catalog](long-service-name-stalls-catalog.md)
@@ -417,9 +416,11 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [MCP's `get_trace` omitted a failed span](mcp-trace-omits-failed-span.md)
 - [An unreachable copy of a directory and its node registered in turn](members-unreachable-copy.md)
 - [The merge backlog grew without refusals](merge-backlog-grows-without-refusals.md)
+- [A merge could exceed a small memory budget](merge-exceeds-memory.md)
 - [A merge of large records exceeded the budget](merge-of-large-records-exceeds-memory.md)
 - [A merge of over 4 GiB of distinct series panicked](merge-overflows-series-index.md)
 - [A large merge and a rollup rebuild could wait for each other](merge-waits-for-rollup-rebuild.md)
+- [Merges kept new rollup replicas incomplete](merges-keep-rollups-incomplete.md)
 - [A 403 for a missing marker stopped cold writes with an unclear error](missing-marker-gets-403.md)
 - [A mistyped data directory discarded intact parts](mistyped-data-directory-discards-intact-parts.md)
 - [A node that missed the move of the cold tier wrote to the old location](moved-bucket-with-forgotten-node.md)
@@ -496,7 +497,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Regular expressions of PromQL and LogQL exceeded the memory budget](query-language-regexes-exceed-memory.md)
 - [One query took every node to 2.7 times its memory budget](query-memory-large-resource.md)
 - [`not in` on arrays, and enum numbers in filters](query-small-cases.md)
-- [The reads of a burst could wait without end](queued-reads-have-no-deadline.md)
+- [The reads of a burst, or of a starved cluster, could wait without end](queued-reads-have-no-deadline.md)
 - [Raft files were never scrubbed](raft-snapshots-are-never-scrubbed.md)
 - [Two fixes of reads misbehaved during an upgrade](read-fixes-during-an-upgrade.md)
 - [A read got no answer while both copies were cut off](read-hangs-with-both-copies-cut-off.md)
@@ -590,6 +591,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A rule with over 10,000 alerts fired none](rule-above-alert-limit-fires-none.md)
 - [A rule that was deleted during a failover never resolved](rule-deleted-in-failover-never-resolves.md)
 - [An edit of a rule resolved its firing alert](rule-edit-resolves-firing-alert.md)
+- [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)

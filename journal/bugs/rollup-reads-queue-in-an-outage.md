@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A read gets the error of a rebuild that failed on unreadable rows while it waited, if it needs all of those rows. The same run takes at most 4.8 s.
 
-**Limit.** Reads of other tenants or times still make their own attempts in turn. A timeout of the queue was rejected, because a healthy rebuild can take minutes.
+The queue has no timeout of its own, because a healthy rebuild can take minutes. It counts as a backlog for the [deadline of reads](queued-reads-have-no-deadline.md).
 
 **Test.** `TestWaitingReadsShareTheFailureToReadTheRowsOfAGap`.
 
