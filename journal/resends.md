@@ -62,11 +62,9 @@ New batches pay nothing, except within the times of a lost index or a restore.
 
 ## Limits
 
-- An equal line of another batch can stand for a lost one if all lines of that origin and 5 s are equal too.
+- An equal line of another batch can stand for a lost one if all lines of that origin and 5 s are equal too. The resend [reports that](bugs/equal-row-stands-for-lost-row.md), unless its other found rows identify it.
 - After a restore, a batch in a new session with one coarse time and under four different bodies is stored again. It is the same request as a repeated line.
 - Records without a time cannot be found once the index with their arrival time is lost.
-- A rule that masks the service's name in only one attempt hides the rows.
-- If an object returns after its loss was accepted, the rows that were resent meanwhile exist twice. No command deletes such a part with a stated gap.
 - A record without a time that a resend has stored again is doubled by the next, if only the index of that resend is lost, and a merge or a restore has since
   raised the epoch of the first.
 - A label that an erasure has masked in the stored point, and a rule in the resent one, has two hashes, so the point is stored again. So is one that two

@@ -22,7 +22,7 @@ The fixes needed three additions: the aggregate `increase`, the field `sampling_
 
 1. Losses beside old disks, reverted VMs, and lost nodes that run on after a recovery.
 2. An erasure ends `complete` while a label that `label_replace` has copied keeps the value (`renamed_label_keeps_erased_value`).
-3. Resends double rows in `accepted_loss_returns_after_resend` and `masked_service_hides_resent_rows`.
+3. A resend cannot identify a repeated line beside a lost part, and reports it as rejected.
 4. Wrong coverage: `complete_window_ignores_lagging_source` and `overlapping_session_hides_stall`.
 5. False `no_anomaly`: a partial loss that only metrics show, a fault of one host in its first 2 minutes, and a stop that has recurred.
 6. Regressions of this release: `replica_margins_exceed_query_memory`, `investigation_displacing_route`, and a wrong location

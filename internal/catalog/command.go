@@ -44,6 +44,7 @@ type Command struct {
 	Flush          *FlushCommand          `cbor:",omitempty"`
 	Rewrite        *RewriteCommand        `cbor:",omitempty"`
 	Relocate       *RelocateCommand       `cbor:",omitempty"`
+	Absence        *AbsenceCommand        `cbor:",omitempty"`
 	Archive        *ArchiveCommand        `cbor:",omitempty"`
 	Import         *ImportCommand         `cbor:",omitempty"`
 	RestorePoint   *RestorePointCommand   `cbor:",omitempty"`

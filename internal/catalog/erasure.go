@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"strings"
@@ -367,7 +368,7 @@ func (c *contents) maskPart(erasure *Erasure, command *MaskCommand) error {
 		return model.Errorf(model.CodeInvalidArgument, "part=%d of kind=%d with row_count=%d cannot become one with row_count=%d",
 			input.ID, input.Kind, countRows(input), countRows(output))
 	}
-	if err := c.validateOutputs(output); err != nil {
+	if err := cmp.Or(checkAbsentInputs(inputs, 0), c.validateOutputs(output)); err != nil {
 		return err
 	}
 	// AllRowsEpoch keeps the output in the RestorePoint of the input, so that backups continue during an erasure.
@@ -409,7 +410,7 @@ func (c *contents) unarchiveParts(command *ArchiveCommand) error {
 		c.markCopyObsolete(location, nil)
 	}
 	for _, part := range command.Inputs {
-		part.Visibility, part.IsMerged = manifest.Visibility, false
+		part.Visibility, part.IsMerged, part.Absence = manifest.Visibility, false, manifest.Absence
 		c.addPart(part, Rewritten, manifest.BeginEpoch)
 	}
 	return nil

@@ -125,6 +125,11 @@ func (c *contents) importPart(part *Part) {
 		// The commit epochs in the file, if any, are those of the source cluster.
 		part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch}, false
 		part.Log.After, part.Log.Through = 0, 0
+		if part.IsAbsent() {
+			part.Absence.FirstEpoch = part.BeginEpoch
+		} else {
+			part.Absence = Absence{}
+		}
 		if part.ShardCount == c.Cluster.ShardCount {
 			part.ShardCount = 0
 		}

@@ -40,12 +40,21 @@ func uniteSelections[Value cmp.Ordered](left, right []Value) []Value {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
 }
 
-// ListRowChanges returns the erasures that pass ChangesRowsIn.
+// ListRowChanges returns the erasures that pass ChangesRowsIn. A change of an Absence counts as one with only a tenant,
+// ChangedRows and their epochs, because no log shows it either.
 func (s *State) ListRowChanges(after, through model.EpochNumber) (erasures []*Erasure) {
 	all := s.ListErasures()
 	for index := range slices.Backward(all) {
 		if all[index].ChangesRowsIn(after, through) {
 			erasures = append(erasures, &all[index])
+		}
+	}
+	for _, change := range s.getScalars().AbsenceChanges {
+		if change.FirstEpoch <= through && change.LastEpoch > after {
+			erasures = append(erasures, &Erasure{
+				Selector: Selector{Tenant: change.Rows.Tenant}, ChangedRows: change.Rows,
+				FirstChangeEpoch: change.FirstEpoch, LastChangeEpoch: change.LastEpoch,
+			})
 		}
 	}
 	return erasures

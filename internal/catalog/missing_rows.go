@@ -49,12 +49,32 @@ func (l LostIndex) overlaps(times model.TimeRange) bool {
 func (s *State) FindLostIndexEpoch(times model.TimeRange) (epoch model.EpochNumber) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for _, index := range s.LostIndexes {
+	for _, index := range slices.Concat(s.LostIndexes, s.listUnrecordedLostIndexes()) {
 		if index.overlaps(times) {
 			epoch = max(epoch, index.Epoch)
 		}
 	}
 	return epoch
+}
+
+// listUnrecordedLostIndexes returns the timed files that the recoveries before model.Version060 can have given up. The
+// end of the losses of such a recovery stands for its time.
+func (s *scalars) listUnrecordedLostIndexes() (indexes []LostIndex) {
+	for _, record := range s.Recoveries {
+		if record.WallTime != 0 {
+			continue
+		}
+		index := LostIndex{Times: model.TimeRange{Start: 1}, Epoch: record.Epoch - recoveryEpochGap + 1}
+		for _, loss := range s.Losses {
+			if loss.FirstEpoch == index.Epoch {
+				index.Times.End = max(index.Times.End, loss.Times.End)
+			}
+		}
+		if !index.Times.IsEmpty() {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // RowPresence is what the catalog knows about the flushed rows of a time range.
@@ -78,7 +98,7 @@ func (s *State) GetRowPresence(tenant string, signal model.Signal, times model.T
 		return RowsCanBeRemoved
 	}
 	for _, part := range s.ListLiveParts(Selector{Tenant: tenant, Signals: []model.Signal{signal}, Times: times}) {
-		if len(part.Locations) == 0 {
+		if len(part.Locations) == 0 || part.IsAbsent() {
 			return RowsCanBeRemoved
 		}
 		if part.GetTier() == model.Cold {
@@ -116,9 +136,21 @@ func (s *scalars) hasLoss(tenant string, times model.TimeRange) bool {
 func (s *State) CanLackBatch(tenant string, signal model.Signal, times model.TimeRange) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	isDiscarded := func(record recovery) bool { return slices.ContainsFunc(record.DiscardedTimes, times.Overlaps) }
 	return !times.IsEmpty() && times.Start < s.getExpiredTimes(tenant)[signal] ||
-		slices.ContainsFunc(s.Recoveries, isDiscarded) && s.hasLoss(tenant, times)
+		s.hasDiscardedRows(times) && s.hasLoss(tenant, times)
+}
+
+// CanHaveLostParts reports whether a recovery or an accepted loss has given up flushed rows of a signal of tenant in times.
+func (s *State) CanHaveLostParts(tenant string, signal model.Signal, times model.TimeRange) bool {
+	current := s.getScalars()
+	return current.hasLoss(tenant, times) && (current.hasDiscardedRows(times) || slices.ContainsFunc(
+		s.ListLiveParts(Selector{Tenant: tenant, Signals: []model.Signal{signal}, Times: times}), (*Part).IsAbsent))
+}
+
+func (s *scalars) hasDiscardedRows(times model.TimeRange) bool {
+	return slices.ContainsFunc(s.Recoveries, func(record recovery) bool {
+		return slices.ContainsFunc(record.DiscardedTimes, times.Overlaps)
+	})
 }
 
 // IsImportedFlush reports whether p is a flushed part of a restored backup.

@@ -81,6 +81,8 @@ func appendPart(buffer []byte, part *Part) []byte {
 
 const hasCommitEpochsFlag, isMergedFlag, hasFirstCommitEpochFlag, hasShardCountFlag = 1, 2, 4, 8
 
+const hasAbsenceFlag, isFinalAbsenceFlag = 16, 32
+
 func appendVisibility(buffer []byte, part *Part) []byte {
 	var flags uint64
 	if part.HasCommitEpochs {
@@ -95,6 +97,12 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 	if part.ShardCount != 0 {
 		flags |= hasShardCountFlag
 	}
+	if part.Absence != (Absence{}) {
+		flags |= hasAbsenceFlag
+	}
+	if part.Absence.IsFinal {
+		flags |= isFinalAbsenceFlag
+	}
 	buffer = wire.AppendUvarints(buffer, flags, uint64(part.BeginEpoch-part.AllRowsEpoch),
 		uint64(part.AllRowsEpoch-part.FirstRowEpoch))
 	if part.FirstCommitEpoch != 0 {
@@ -102,6 +110,9 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 	}
 	if part.ShardCount != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(part.ShardCount))
+	}
+	if part.Absence != (Absence{}) {
+		buffer = wire.AppendUvarints(buffer, uint64(part.Absence.FirstEpoch), uint64(part.Absence.EndEpoch))
 	}
 	return buffer
 }
@@ -116,6 +127,12 @@ func readVisibility(reader *wire.Reader, part *Part) {
 	}
 	if flags&hasShardCountFlag != 0 {
 		part.ShardCount = int(reader.ReadUvarint())
+	}
+	if flags&hasAbsenceFlag != 0 {
+		part.Absence = Absence{
+			FirstEpoch: model.EpochNumber(reader.ReadUvarint()), EndEpoch: model.EpochNumber(reader.ReadUvarint()),
+			IsFinal: flags&isFinalAbsenceFlag != 0,
+		}
 	}
 }
 

@@ -234,7 +234,7 @@ func (c *contents) relocatePart(command *RelocateCommand) error {
 // readable epoch includes it, so that the move changes no epoch's rows.
 func IsArchivable(part *Part, oldestEpoch *Epoch) bool {
 	return part.Kind == Rewritten && part.IsLive() && part.GetTier() == model.Cold && oldestEpoch != nil &&
-		part.BeginEpoch <= oldestEpoch.Number
+		part.BeginEpoch <= oldestEpoch.Number && part.Absence.precedes(oldestEpoch.Number)
 }
 
 func (c *contents) archiveParts(command *ArchiveCommand) error {

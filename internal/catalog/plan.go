@@ -50,6 +50,9 @@ func isVisible(part *Part, epoch *Epoch, layoutEpoch model.EpochNumber) bool {
 	if !part.IsLive() && (part.EndEpoch <= epoch.Number || (part.IsMerged && part.EndEpoch <= layoutEpoch)) {
 		return false
 	}
+	if part.Absence.includes(epoch.Number) {
+		return false
+	}
 	if part.IsOwnFlush() {
 		return part.Log.After < epoch.Cuts.GetIndex(part.Log.Shard)
 	}

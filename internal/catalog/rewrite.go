@@ -86,10 +86,13 @@ func (c *contents) selectCommitEpochs(flushedPart *Part, pinnable []*Epoch) (sel
 }
 
 // IsMergeable is false for a part that was imported or masked after a pin of its tenant. Without commit epochs, that pin
-// could not exclude the rows from a merged part.
+// could not exclude the rows from a merged part. The same holds for a pin during an Absence.
 func (s *State) IsMergeable(part *Part) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if part.Absence.FirstEpoch != 0 && !part.Absence.precedes(s.planMerge([]*Part{part}).Horizon) {
+		return false
+	}
 	return part.HasCommitEpochs ||
 		(part.getWholeEpoch() < s.getNextEpochNumber() && !hasPinIn(s.pins, part, 0, part.getWholeEpoch()))
 }
@@ -119,6 +122,9 @@ func selectTenants(parts []Part, tenants []string) (selectedParts []Part) {
 
 func (c *contents) validateRewrite(command *RewriteCommand, inputs []Part) error {
 	if err := c.validateOutputs(slices.Concat(command.Outputs, command.Histories)...); err != nil {
+		return err
+	}
+	if err := checkAbsentInputs(inputs, command.Horizon); err != nil && len(command.Outputs) > 0 {
 		return err
 	}
 	if len(command.ExpiredTenants) > 0 && command.Horizon != 0 {

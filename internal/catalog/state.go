@@ -67,11 +67,12 @@ type scalars struct {
 	SignalExpiries   map[string]signalExpiry  `cbor:",omitempty"` // An update replaces the map.
 	RetentionHistory []formerValue[Retention] `cbor:",omitempty"` // See recordRetention. An update replaces the slice.
 
-	SpreadTenants map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
-	Losses        []Loss                  `cbor:",omitempty"` // An update replaces the slice.
-	Recoveries    []recovery              `cbor:",omitempty"` // An update replaces the slice.
-	LostIndexes   []LostIndex             `cbor:",omitempty"` // An update replaces the slice.
-	StagedImport  *stagedImport           `cbor:",omitempty"`
+	SpreadTenants  map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
+	Losses         []Loss                  `cbor:",omitempty"` // An update replaces the slice.
+	Recoveries     []recovery              `cbor:",omitempty"` // An update replaces the slice.
+	LostIndexes    []LostIndex             `cbor:",omitempty"` // An update replaces the slice.
+	AbsenceChanges []absenceChange         `cbor:",omitempty"`
+	StagedImport   *stagedImport           `cbor:",omitempty"`
 
 	Redactions map[string]*Redaction `cbor:",omitempty"` // By tenant. An update replaces the map.
 
@@ -214,6 +215,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.commitRewrite(command.Rewrite)
 	case command.Relocate != nil:
 		err = c.relocatePart(command.Relocate)
+	case command.Absence != nil:
+		err = c.updateAbsences(command.Absence)
 	case command.Archive != nil:
 		err = c.archiveParts(command.Archive)
 	case command.SplitManifest != nil:

@@ -187,6 +187,8 @@ type Part struct {
 	CreatedAt  time.Duration     // Reading of the lease clock at commit.
 	Visibility
 	IsMerged bool `cbor:",omitempty"` // The part has ended, and pinned epochs find its rows in other parts.
+
+	Absence Absence `cbor:",omitzero"`
 }
 
 // FinalLevel is the Level of a part that is never merged: no merge can combine it with others within its memory, or the

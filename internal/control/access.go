@@ -36,12 +36,14 @@ type catalogAccess struct {
 	feedTerm     atomic.Uint64                        // Of the leader that gave that answer.
 	observations atomic.Pointer[catalog.Observations] // From the last answered heartbeat.
 
+	loadedFencing fencingFile // At the start. It is immutable.
+
 	fenceFileMutex sync.Mutex // Held while Options.RedactionFencePath is updated.
 	revisionPolls  sync.Map   // Of *revisionPoll by model.ShardID.
 }
 
 func newCatalogAccess(options Options) *catalogAccess {
-	access := &catalogAccess{options: options, state: catalog.NewState()}
+	access := &catalogAccess{options: options, state: catalog.NewState(), loadedFencing: loadFencingFile(options)}
 	access.addresses.entries = map[model.NodeID]announcement{}
 	access.savedAddresses.Store(&options.SavedAddresses)
 	access.feedTime.Store(&time.Time{})
@@ -129,8 +131,8 @@ func (c *catalogAccess) BuildPlan(ctx context.Context, epoch *catalog.Epoch, sel
 
 // chooseTarget returns the node to ask for the leader: the local replica's leader, the last hint, or any known node.
 //
-// Fenced nodes can still run a catalog of the same cluster, which this node must never follow. After a start, only the
-// local replica knows them, once it has replayed its log.
+// Fenced nodes can still run a catalog of the same cluster, which this node must never follow. After a start, the
+// fencingFile can lack some that the local replica knows once it has replayed its log.
 func (c *catalogAccess) chooseTarget(failedPeer model.Peer) model.Peer {
 	if local := c.replica.Load(); local != nil {
 		status := local.group.Status()
@@ -141,7 +143,7 @@ func (c *catalogAccess) chooseTarget(failedPeer model.Peer) model.Peer {
 			return c.Self()
 		}
 	}
-	fencedNodes := c.getNewestState().ListFencedNodes()
+	fencedNodes := c.listFencedNodes()
 	canBeFenced := func(peer model.Peer) bool { // The announcements of a seed supply its ID.
 		return slices.Contains(fencedNodes, peer.ID) || peer.ID == 0 && len(fencedNodes) > 0
 	}

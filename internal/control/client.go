@@ -29,6 +29,8 @@ type Options struct {
 	SavedAddresses []string
 	// RedactionFencePath is the file with the revisions of redaction rules that this node was told. Optional.
 	RedactionFencePath string
+	// FencingPath is the file with the nodes that recoveries have given up, and the times of LateBatchesCommand. Optional.
+	FencingPath string
 	// SaveMembership durably records the cluster ID and the addresses of the catalog nodes. Optional.
 	SaveMembership func(clusterID uint64, addresses []string) error
 	// SaveClusterVersion durably records the cluster version. It is called often, also with an unchanged one. Optional.
@@ -111,6 +113,10 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 	tasks.Go(func() error { return c.followFeed(ctx, host) })
 	tasks.Go(func() error {
 		c.announceAddress(ctx)
+		return nil
+	})
+	tasks.Go(func() error {
+		c.saveFencingFiles(ctx)
 		return nil
 	})
 	tasks.Go(func() error {

@@ -64,6 +64,11 @@ func (c *catalogAccess) Relocate(ctx context.Context, part model.PartID, add []c
 	return c.commit(ctx, catalog.Command{Relocate: &catalog.RelocateCommand{Part: part, Add: add, Remove: remove}})
 }
 
+// UpdateAbsences returns CodeConflict if a lost part of command has ended or has got a file.
+func (c *catalogAccess) UpdateAbsences(ctx context.Context, command catalog.AbsenceCommand) error {
+	return c.commit(ctx, catalog.Command{Absence: &command})
+}
+
 // SetLookupRoot returns CodeConflict if another node has replaced the root first.
 func (c *catalogAccess) SetLookupRoot(ctx context.Context, command catalog.LookupRootCommand) error {
 	return c.commit(ctx, catalog.Command{SetLookupRoot: &command})

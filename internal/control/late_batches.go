@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,24 +42,30 @@ func (a *acknowledgementTimes) recordBatch(tenant string, now time.Time) {
 	a.times[tenant] = now
 }
 
-// DescribeLateBatches returns the command for the batches that this process has acknowledged.
+// DescribeLateBatches returns the command for the batches that this process has acknowledged, or an earlier one while
+// it can have been fenced.
 func (c *reporter) DescribeLateBatches() catalog.LateBatchesCommand {
 	command, now := catalog.LateBatchesCommand{Node: c.Self().ID, LastTimes: map[string]int64{}}, c.clock.GetTime()
+	maps.Copy(command.LastTimes, c.loadedFencing.LastTimes)
 	c.acknowledgements.mutex.Lock()
 	defer c.acknowledgements.mutex.Unlock()
 	for tenant, lastTime := range c.acknowledgements.times {
-		command.LastTimes[tenant] = now.Add(-time.Since(lastTime)).UnixNano()
+		command.LastTimes[tenant] = max(command.LastTimes[tenant], now.Add(-time.Since(lastTime)).UnixNano())
 	}
 	return command
 }
 
-// SendLateBatches asks all members to call CommitLateBatches until one has succeeded, which it reports, or ctx ends.
+// SendLateBatches asks all members and seeds to call CommitLateBatches until one has succeeded, which it reports, or ctx ends.
 func (c *catalogAccess) SendLateBatches(ctx context.Context, command catalog.LateBatchesCommand) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var isCommitted atomic.Bool
 	var calls sync.WaitGroup
-	for _, peer := range c.ListPeers() {
+	peers := c.ListPeers()
+	for _, address := range c.listSeedAddresses() { // A node can be fenced before it has the catalog.
+		peers = append(peers, model.Peer{Address: address})
+	}
+	for _, peer := range peers {
 		calls.Go(func() {
 			for delay := time.Duration(0); admission.Sleep(ctx, delay) == nil; delay = lateBatchesRetryDelay {
 				if _, err := rpc.Invoke[catalog.LateBatchesCommand, struct{}](

@@ -2,12 +2,12 @@ package control
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -135,10 +135,10 @@ func TestFencedNodesAreNeverAskedForTheLeader(t *testing.T) {
 	}
 }
 
-// Only a replica of the catalog keeps the fenced nodes across a restart.
 func TestRestartedNodeWithoutTheCatalogAsksNoFencedNode(t *testing.T) {
 	fenced := model.Peer{ID: 2, Address: "fenced"}
 	options := Options{Node: catalog.Node{Peer: model.Peer{ID: 1}}, SeedAddresses: []string{fenced.Address}}
+	options.FencingPath = filepath.Join(t.TempDir(), "fencing.json")
 	access := newCatalogAccess(options)
 	access.state = newRecoveryState(t)
 	access.state.Apply(access.state.GetIndex()+1, catalog.EncodeCommand(catalog.Command{
@@ -156,5 +156,13 @@ func TestRestartedNodeWithoutTheCatalogAsksNoFencedNode(t *testing.T) {
 	if err := checkTargets(access); err != nil {
 		t.Fatal(err)
 	}
-	knownbugtest.ExpectFailure(t, "survivor_without_catalog_follows_fenced_nodes", checkTargets(newCatalogAccess(options)))
+	if checkTargets(newCatalogAccess(options)) == nil {
+		t.Error("a node that knows of no recovery does not ask its seed")
+	}
+	if err := (&reporter{catalogAccess: access}).updateFencingFile(&fencingFile{}); err != nil {
+		t.Fatal(err)
+	}
+	if err := checkTargets(newCatalogAccess(options)); err != nil {
+		t.Errorf("after a restart: %v", err)
+	}
 }

@@ -18,6 +18,7 @@ import (
 // The bucket keeps what a node cannot tell the members that it does not reach.
 
 const (
+	fencingFileName         = "fencing.json"
 	stampPrefixFormat       = "clusters/%016x/stamps/"
 	lateBatchesPrefixFormat = "clusters/%016x/late-batches/"
 	// A member that has answered no poll for stampInterval lacks this node's current stamp.
@@ -67,7 +68,7 @@ func (n *node) reportLateBatches(cause error) {
 		return
 	}
 	command := n.control.DescribeLateBatches()
-	if len(command.LastTimes) == 0 || n.control.State().GetClusterVersion() < model.Version060 {
+	if len(command.LastTimes) == 0 || n.directory.identity.ClusterVersion < model.Version060 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lateBatchesTimeout)
@@ -91,7 +92,7 @@ func (n *node) uploadLateBatches(ctx context.Context, command catalog.LateBatche
 	if n.objectMonitor.Client == nil {
 		return errors.New("no member has answered, and the node has no object_store.url")
 	}
-	key := n.formatOwnKey(lateBatchesPrefixFormat, n.control.State().GetCluster().ID)
+	key := n.formatOwnKey(lateBatchesPrefixFormat, n.directory.identity.ClusterID)
 	return n.objectMonitor.Client.WriteSmallObject(ctx, key, wire.Marshal(command))
 }
 

@@ -194,6 +194,7 @@ func (n *node) createControl() error {
 		IsDuplicate:          n.directory.hasMarker(duplicateFileName),
 		SaveDuplicate:        func(isSet bool) error { return n.directory.saveMarker(duplicateFileName, isSet) },
 		RedactionFencePath:   n.directory.getPath(redactionFenceFileName),
+		FencingPath:          n.directory.getPath(fencingFileName),
 		SeedAddresses:        n.options.JoinAddresses,
 		SavedAddresses:       n.directory.identity.CatalogAddresses,
 		ReportShards:         func() []control.ShardReport { return n.shards.ReportShards() },

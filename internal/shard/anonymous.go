@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
@@ -31,23 +33,31 @@ func (a *attempt) selectSessionLocked() {
 	switch {
 	case !isNumbered:
 		isTaken := hasOtherKindInFlight || stream != nil && stream.IsNumbered ||
-			stream == nil && a.hasSessionLocked(anonymousSessionSuffix)
+			stream == nil && (a.hasSessionLocked(anonymousSessionSuffix) || a.isSpilledLocked(hashNumberingKey(header.Stream, true)))
 		if isTaken && !strings.HasSuffix(a.session, anonymousSessionSuffix) {
 			header.Stream.Session += anonymousSessionSuffix
 		}
 	case stream != nil && stream.IsNumbered:
 	case stream != nil && stream.IsHeaderless, stream == nil && hasOtherKindInFlight,
-		a.hasSessionLocked(numberedSessionSuffix):
+		a.hasSessionLocked(numberedSessionSuffix), a.isSpilledLocked(hashNumberingKey(header.Stream, false)):
 		header.Stream.Session += numberedSessionSuffix
 	}
+}
+
+// hashNumberingKey returns the key by which the batch index keeps IsNumbered or IsHeaderless of a spilled stream.
+func hashNumberingKey(stream model.StreamKey, isNumbered bool) batchindex.Key {
+	return hashRecordKey(append(appendStreamKey([]byte{domainStream}, &stream), byte(wire.EncodeFlags(isNumbered))))
+}
+
+func (a *attempt) isSpilledLocked(key batchindex.Key) bool {
+	return a.table.SpillIndex != 0 && a.findLocked(key, batchindex.GetInstant(batchindex.Untimed)) != 0
 }
 
 // hasSessionLocked reports whether batches of this kind have moved already. Either stream can have been spilled since.
 func (a *attempt) hasSessionLocked(suffix string) bool {
 	key := a.header.Stream
 	key.Session += suffix
-	return a.table.Streams[key] != nil ||
-		a.table.SpillIndex != 0 && a.findLocked(hashStreamKey(key), batchindex.GetInstant(batchindex.Untimed)) != 0
+	return a.table.Streams[key] != nil || a.isSpilledLocked(hashStreamKey(key))
 }
 
 // limitAnonymousClaims keeps a batch without a stated source from speaking for the other senders of its host, and them

@@ -112,6 +112,11 @@ func TestHeaderlessBatchesTakeNoSequenceNumbers(t *testing.T) {
 		"h 1 2 spill 3 h 4":           `""=2 "@numbered"=4`,
 		"h 1 spill h 2 flush spill 3": `"@numbered"=3`,
 		"1 h spill h 2":               `""=2 "@anonymous"=2`,
+		"1 spill h 2":                 `""=2 "@anonymous"=1`,
+		"1 spill flush h 2":           `""=2 "@anonymous"=1`,
+		"h spill 1 h":                 `""=2 "@numbered"=1`,
+		"h spill h 1":                 `""=2 "@numbered"=1`,
+		"1 spill 2":                   `""=2`,
 		"1 2":                         `""=2`,
 	} {
 		cluster := newTestCluster(t)

@@ -40,20 +40,32 @@ func hashLowHalfKey(contentKey batchindex.Key, highSequence uint64) batchindex.K
 
 // firstReceiveTime is when an earlier attempt of a batch was received, in Unix nanoseconds.
 type firstReceiveTime struct {
-	exact      int64 // Zero if the index that had it is lost, on another shard, or from a release before 0.5.0.
+	exact      int64 // Zero if the index that had it is lost, or from a release before 0.5.0.
 	lowerBound int64
 }
 
 // findFirstReceiveTimeLocked looks up the last flushed attempt of a duplicate, like findLocked.
 func (a *attempt) findFirstReceiveTimeLocked() firstReceiveTime {
 	contentKey := a.batch.entry.contentKey
-	if high := a.findContentLocked(hashCountKey(contentKey, receiveTimeHighPosition)); high != 0 {
-		if low := a.findContentLocked(hashLowHalfKey(contentKey, high)); low != 0 {
-			receiveTime := int64((high-1)<<receiveTimeLowBits | (low - 1))
-			return firstReceiveTime{exact: receiveTime, lowerBound: receiveTime}
+	return boundReceiveTime(a.combineSearches(contentKey).KeyFileEndTime).refine(findReceiveTime(contentKey, a.findContentLocked))
+}
+
+// findReceiveTime combines the records of contentKey, whose sequence numbers findSequence returns. It is zero without them.
+func findReceiveTime(contentKey batchindex.Key, findSequence func(batchindex.Key) uint64) int64 {
+	if high := findSequence(hashCountKey(contentKey, receiveTimeHighPosition)); high != 0 {
+		if low := findSequence(hashLowHalfKey(contentKey, high)); low != 0 {
+			return int64((high-1)<<receiveTimeLowBits | (low - 1))
 		}
 	}
-	return boundReceiveTime(a.combineSearches(contentKey).KeyFileEndTime)
+	return 0
+}
+
+// refine returns t if exactTime is zero.
+func (t firstReceiveTime) refine(exactTime int64) firstReceiveTime {
+	if exactTime == 0 {
+		return t
+	}
+	return firstReceiveTime{exact: exactTime, lowerBound: exactTime}
 }
 
 // boundReceiveTime returns the firstReceiveTime of a key in an index file whose range ends at fileEndTime.

@@ -16,11 +16,10 @@ func (c *fakeCluster) spillStreams(t *testing.T) {
 	}
 }
 
-func TestFirstHeaderlessBatchTakesNoNumberOfASpilledStream(t *testing.T) {
+func TestFirstHeaderlessBatchTakesNoNumberOfAnUpgradedStream(t *testing.T) {
 	cluster := newTestCluster(t)
-	cluster.raiseVersion()
 	cluster.mustSend(t, newTestBatch(Metadata{Sequence: 1}, "first", 0))
-	cluster.spillStreams(t)
+	cluster.raiseVersion()
 	cluster.mustSend(t, newTestBatch(Metadata{IsAnonymous: true}, "other", 0))
 	_, err := cluster.send(t, newTestBatch(Metadata{Sequence: 2}, "second", 0))
 	knownbugtest.ExpectFailure(t, "headerless_batch_takes_number_of_idle_stream", err)

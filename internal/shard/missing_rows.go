@@ -143,6 +143,11 @@ func (m *Manager) getRowPresence(batch *Batch, times model.TimeRange) catalog.Ro
 	return m.options.Catalog.State().GetRowPresence(stream.Tenant, stream.Signal, times)
 }
 
+func (m *Manager) canHaveLostParts(batch *Batch) bool {
+	stream := &batch.entry.header.Stream
+	return m.options.Catalog.State().CanHaveLostParts(stream.Tenant, stream.Signal, batch.getRowTimes())
+}
+
 // getAttemptPresence returns that of the rows of an attempt of batch that was stored at receiveTime.
 func (m *Manager) getAttemptPresence(batch *Batch, receiveTime firstReceiveTime) catalog.RowPresence {
 	presence := m.getRowPresence(batch, batch.getRowTimes())

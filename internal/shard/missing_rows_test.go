@@ -259,3 +259,28 @@ func TestIndexFilesOfExpiredRowsAreMergedWhileTheRetentionRejectsResends(t *test
 		t.Errorf("file_count=%d, expected 1", fileCount)
 	}
 }
+
+func TestRepeatableLineBesideALostPartIsReportedAsRejected(t *testing.T) {
+	for _, testCase := range []struct {
+		offset                time.Duration
+		isPartLost            bool
+		expectedRejectedCount int64
+	}{{-1, true, 1}, {12345, true, 0}, {-1, false, 0}} {
+		cluster, source := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", testCase.offset)
+		cluster.raiseVersion()
+		cluster.mustSend(t, source)
+		cluster.flushAndRelease(t)
+		cluster.setStoredRowCount(1) // The row can be that of another batch.
+		state := cluster.leader.state
+		rows := state.ListParts(func(entry *catalog.Part) bool { return entry.Kind == catalog.Flushed })[0]
+		if rows.Locations = []catalog.Location{{Copy: 1, Tier: model.Cold}}; testCase.isPartLost {
+			cluster.applyCommand(catalog.Command{Absence: &catalog.AbsenceCommand{Lost: []model.PartID{rows.ID}}})
+			cluster.leader.followCatalog()
+		}
+		batch := cluster.decodeBatch(source)
+		_, err := cluster.leader.replica.manager.Append(t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
+		if err != nil || batch.Counts.RejectedCount != testCase.expectedRejectedCount {
+			t.Errorf("%+v: counts=%+v error=%v", testCase, batch.Counts, err)
+		}
+	}
+}

@@ -267,10 +267,15 @@ func (r *replica) applyCommandLocked(header *Header) {
 		spillTime = max(spillTime, spill.BeforeTime)
 	}
 	for _, stream := range spilledStreams {
-		r.addRecordLocked(batchindex.Record{
+		record := batchindex.Record{
 			Key: hashStreamKey(stream.Key), Sequence: stream.Sequence, LogIndex: header.Index, Time: spillTime,
 			NewestRowTime: stream.NewestRecordTime, IsUntimed: true, IsStream: true,
-		})
+		}
+		r.addRecordLocked(record)
+		if stream.IsNumbered || stream.IsHeaderless {
+			record.Key = hashNumberingKey(stream.Key, stream.IsNumbered)
+			r.addRecordLocked(record)
+		}
 	}
 	if r.leader != nil && r.table.SpillIndex == header.Index {
 		r.leader.indexStreams(r.table)

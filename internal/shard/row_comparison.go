@@ -112,6 +112,10 @@ func (m *Manager) addStoredRows(
 	}
 	switch canBeNew := earlier.evidence >= hasLostIndex; {
 	case !canBeNew:
+		// The equal rows can be those of another batch, whose part has survived.
+		if result.foundCount > 0 && m.canHaveLostParts(batch) && !result.identifiesBatch(batch, earlier.evidence) {
+			unknownCount = len(result.rows)
+		}
 	case result.foundCount == 0:
 		return nil
 	case result.identifiesBatch(batch, earlier.evidence):

@@ -37,6 +37,8 @@ type lookupRequest struct {
 	CanCountRows bool `cbor:"7,keyasint,omitempty"`
 	// Tenant is set if a duplicate will be acknowledged, so that the response must wait for the report of the batch.
 	Tenant string `cbor:"8,keyasint,omitempty"`
+	// HasUntimedRow requests lookupResponse.ReceiveTime.
+	HasUntimedRow bool `cbor:"9,keyasint,omitempty"`
 }
 
 type lookupResponse struct {
@@ -49,6 +51,8 @@ type lookupResponse struct {
 	// LostEpoch is that of batchindex.Search, and Counts are those of the stored attempt. Release 0.5.0 sends neither.
 	LostEpoch model.EpochNumber `cbor:",omitempty"`
 	Counts    *storedCounts     `cbor:",omitempty"`
+	// ReceiveTime is firstReceiveTime.exact. Release 0.5.0 does not send it.
+	ReceiveTime int64 `cbor:",omitempty"`
 	// HasLease is Batch.HasSpreadLease, and RefusesSpread means that no lease covers the batch.
 	HasLease      bool `cbor:",omitempty"`
 	RefusesSpread bool `cbor:",omitempty"`
@@ -61,6 +65,7 @@ func newLookupRequest(batch *Batch, route Route) lookupRequest {
 		Shard: route.Shard, Key: batch.hashContentKey(stream), IndexTime: batch.entry.header.IndexTime,
 		IsUntimed: batch.records.NewestSentTime <= batchindex.Untimed, Hash: route.Hash,
 		CanCountRows: batch.canCountRows(batchindex.GetInstant(batch.entry.header.IndexTime)), Tenant: stream.Tenant,
+		HasUntimedRow: batch.hasUntimedRow(),
 	}
 }
 
@@ -148,7 +153,8 @@ func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (R
 	}
 	earlier := earlierAttempt{
 		source: route.Source, lastEpoch: max(response.KeyEpoch, response.LostEpoch),
-		receiveTime: boundReceiveTime(response.KeyFileEndTime), counts: *cmp.Or(response.Counts, &storedCounts{}),
+		receiveTime: boundReceiveTime(response.KeyFileEndTime).refine(response.ReceiveTime),
+		counts:      *cmp.Or(response.Counts, &storedCounts{}),
 	}
 	switch {
 	case response.IsDuplicate &&
@@ -197,6 +203,7 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		for index := range counts {
 			counts[index] = r.leader.sequences[hashCountKey(request.Key, index)]
 		}
+		response.ReceiveTime = findReceiveTime(request.Key, func(key batchindex.Key) uint64 { return r.leader.sequences[key] })
 		if r.findRecordLocked(request.Key).LogIndex <= getFlushedIndex(m.options.Catalog, r.shard) {
 			response.KeyEpoch, response.KeyFileEndTime = anyEpoch, time.Now().UnixNano()
 		}
@@ -214,6 +221,13 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		for index := 0; response.IsDuplicate && err == nil && index < len(counts) && (index == 0 || counts[0] != 0); index++ {
 			search, err = r.searchFiles(ctx, &request, hashCountKey(request.Key, index), version)
 			counts[index], response.Counts = search.Sequence, &counts
+		}
+		if request.HasUntimedRow && response.IsDuplicate && response.LostEpoch < response.KeyEpoch { // See findDoubtLocked.
+			response.ReceiveTime = findReceiveTime(request.Key, func(key batchindex.Key) uint64 {
+				search, searchError := r.searchFiles(ctx, &request, key, version)
+				err = cmp.Or(err, searchError)
+				return search.Sequence
+			})
 		}
 	})
 	return response, err

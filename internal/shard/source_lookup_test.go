@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -144,6 +145,31 @@ func TestExpiredBatchOfAFormerRouteStoresItsMissingRows(t *testing.T) {
 		cluster.mustSend(t, source)
 		if isDuplicate, rejectedCount := resend(source); !isDuplicate || rejectedCount != 0 {
 			t.Errorf("the retry of an unflushed batch has is_duplicate=%t rejected_count=%d", isDuplicate, rejectedCount)
+		}
+	}
+}
+
+func TestUntimedRowOfAFormerRouteIsSearchedForAtItsReceiveTime(t *testing.T) {
+	for _, isRowStored := range []bool{true, false} {
+		cluster, source := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", time.Second)
+		source.recordTimes = append(source.recordTimes, 0)
+		cluster.mustSend(t, source)
+		cluster.flushAndRelease(t)
+		cluster.expireFlushedPart(t)
+		manager := cluster.leader.replica.manager
+		manager.setLeaderHint(0, cluster.transport.Self())
+		rpc.Register(cluster.transport, lookupMethod, manager.handleLookup)
+		store := storeWithTimes{manager.options.Store, source.recordTimes[:1]}
+		if isRowStored {
+			store.times = []int64{source.recordTimes[0], source.receiveTime}
+		}
+		manager.options.Store = store
+		source.Stream.Source, source.receiveTime = "renamed", source.receiveTime+int64(time.Minute)
+		batch := cluster.decodeBatch(source)
+		batch.FormerRoutes = []Route{{Source: testStream.Source}}
+		receipt, err := manager.Append(t.Context(), Route{}, func() (*Batch, error) { return batch, nil })
+		if err != nil || receipt.IsDuplicate != isRowStored || batch.Counts.RejectedCount != 0 {
+			t.Errorf("is_row_stored=%t: receipt=%+v counts=%+v error=%v", isRowStored, receipt, batch.Counts, err)
 		}
 	}
 }

@@ -55,6 +55,7 @@ func (t maskableTexts) addAttributes(prefix string, attributes []block.Attribute
 }
 
 func (t maskableTexts) addOrigin(origin *block.Origin) maskableTexts {
+	t["service"] = origin.Service
 	t["resource_url"], t["scope_url"] = origin.ResourceSchemaURL, origin.ScopeSchemaURL
 	t["scope_name"], t["scope_version"] = origin.ScopeName, origin.ScopeVersion
 	t.addAttributes("resource.", origin.Attributes)

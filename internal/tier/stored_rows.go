@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -52,10 +53,10 @@ func hashOrigin(origin []byte) xxh3.Uint128 {
 	return xxh3.Hash128(slices.Concat(identity, wire.AppendBytes(nil, source), rest))
 }
 
-// hashSender hashes the service and the source of an origin.
+// hashSender hashes the source of an origin, which no mask changes.
 func hashSender(origin []byte) xxh3.Uint128 {
 	_, source, _ := splitOrigin(origin)
-	return xxh3.Hash128(append(wire.AppendBytes(nil, source), block.GetOriginService(origin)...))
+	return xxh3.Hash128(source)
 }
 
 // mapOrigins returns, for each row, the result of compute for its origin. It calls compute once for each origin.
@@ -92,8 +93,9 @@ type RowQuery struct {
 type rowSearch struct {
 	RowQuery
 	rows         *block.Block
-	hasMask      bool // In rows.
-	selector     catalog.Selector
+	hasMask      bool                  // In rows.
+	services     []string              // Of rows, sorted.
+	selector     catalog.Selector      // It has no services if a mask can have changed one.
 	times        []int64               // Sorted.
 	missingCount map[xxh3.Uint128]int  // By the hash of the rows that have not been found.
 	isCandidate  map[xxh3.Uint128]bool // By hashOrigin, for the origins of rows and the stored ones so far.
@@ -103,6 +105,7 @@ type rowSearch struct {
 	// series is nil unless the rows are metric points.
 	series          *seriesSearch
 	unreadableParts []unreadablePart
+	losses          []lostParts
 }
 
 // FindStoredRows returns the ascending indexes of those of rows that have a row of their own in a live part that is not
@@ -111,7 +114,7 @@ func (s *Store) FindStoredRows(ctx context.Context, rows *block.Block, query Row
 	if rows.RowCount == 0 {
 		return nil, nil
 	}
-	search := newRowSearch(rows, query)
+	search := newRowSearch(rows, query, s.Catalog.State().GetRedaction(rows.Tenant) != nil)
 	if query.ChecksOnlyDamage {
 		switch err := s.verifyObjects(ctx, search); {
 		case err == nil:
@@ -135,10 +138,10 @@ func (s *Store) FindStoredRows(ctx context.Context, rows *block.Block, query Row
 	if err != nil {
 		return nil, err
 	}
-	return storedRows, search.checkUnreadableParts(storedRows)
+	return storedRows, s.checkMissingRows(ctx, search, storedRows)
 }
 
-func newRowSearch(rows *block.Block, query RowQuery) *rowSearch {
+func newRowSearch(rows *block.Block, query RowQuery, hasHadRules bool) *rowSearch {
 	search := &rowSearch{
 		RowQuery: query, rows: rows, hasMask: hasMaskedValue(rows), times: slices.Sorted(slices.Values(rows.GetTimes())),
 		missingCount: map[xxh3.Uint128]int{}, isCandidate: map[xxh3.Uint128]bool{},
@@ -150,10 +153,12 @@ func newRowSearch(rows *block.Block, query RowQuery) *rowSearch {
 	}
 	origins := &rows.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary
 	for code := range uint32(origins.Len()) {
-		search.selector.Services = append(search.selector.Services, string(block.GetOriginService(origins.Get(code))))
+		search.services = append(search.services, string(block.GetOriginService(origins.Get(code))))
 		search.isCandidate[hashOrigin(origins.Get(code))] = true
 	}
-	slices.Sort(search.selector.Services)
+	if slices.Sort(search.services); !hasHadRules && !search.hasMask {
+		search.selector.Services = search.services
+	}
 	for _, hash := range search.hashRows(rows) {
 		search.missingCount[hash]++
 	}
@@ -165,7 +170,7 @@ func newRowSearch(rows *block.Block, query RowQuery) *rowSearch {
 
 // searchParts skips the unreadable parts and manifest files, and adds them to search.unreadableParts.
 func (s *Store) searchParts(ctx context.Context, search *rowSearch) error {
-	parts, err := s.listSurvivingParts(ctx, search.selectsPart,
+	parts, losses, err := s.listSurvivingParts(ctx, search.selectsPart,
 		func(ctx context.Context, manifest *catalog.Part) (listedParts []catalog.Part, err error) {
 			err = s.readIfReadable(ctx, search, manifest, func() (err error) {
 				listedParts, err = s.ListManifestParts(ctx, manifest)
@@ -173,6 +178,7 @@ func (s *Store) searchParts(ctx context.Context, search *rowSearch) error {
 			})
 			return listedParts, err
 		})
+	search.losses = losses
 	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
 		err = s.readIfReadable(ctx, search, parts[index], func() error {
 			reader, err := s.OpenPart(ctx, parts[index])
@@ -303,9 +309,17 @@ func (r *rowSearch) selectsPart(entry *catalog.Part) bool {
 		(r.LastEpoch == 0 || entry.CanHaveRowsThrough(r.LastEpoch))
 }
 
+// canHaveService reports whether a stored service equals that of one of the searched rows, apart from masks.
+func (r *rowSearch) canHaveService(stored string) bool {
+	if _, exists := slices.BinarySearch(r.services, stored); exists || !r.hasMask && !strings.Contains(stored, maskPrefix) {
+		return exists
+	}
+	return slices.ContainsFunc(r.services, func(service string) bool { return canTextsEqual(service, stored) })
+}
+
 // selectBlocks returns the indexes of the blocks that can have the rows.
 func (r *rowSearch) selectBlocks(reader *part.Reader) (indexes []int) {
-	isSelected := func(rows part.ServiceRows) bool { return r.selector.HasService(rows.Service) }
+	isSelected := func(rows part.ServiceRows) bool { return r.canHaveService(rows.Service) }
 	for index, info := range reader.ListBlocks() {
 		if info.Tenant == r.selector.Tenant && info.Signal == r.selector.Signals[0] && r.hasTimeIn(info.Times) &&
 			slices.ContainsFunc(info.Services, isSelected) {

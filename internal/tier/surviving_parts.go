@@ -11,19 +11,21 @@ import (
 const maxBatchWait = 5 * time.Second
 
 // listSurvivingParts returns the selected live parts, also those in manifest files, whose loss the operator has not
-// accepted. That includes the parts of an abandoned node, which can return.
+// accepted. That includes the parts of an abandoned node, which can return. losses has the other selected ones.
 // isSelected must select a manifest file if it selects one of its parts.
 func (s *Store) listSurvivingParts(
 	ctx context.Context, isSelected func(*catalog.Part) bool,
 	listManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error),
-) ([]*catalog.Part, error) {
-	entries, err := s.Bucket.RemoveLostParts(ctx, s.Catalog.State().ListParts(func(entry *catalog.Part) bool {
+) (parts []*catalog.Part, losses []lostParts, _ error) {
+	selectedEntries := s.Catalog.State().ListParts(func(entry *catalog.Part) bool {
 		return entry.IsLive() && isSelected(entry)
-	}), maxBatchWait)
+	})
+	entries, err := s.Bucket.RemoveLostParts(ctx, selectedEntries, maxBatchWait)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var parts, archivedParts []*catalog.Part
+	var archivedParts []*catalog.Part
+	partsByManifest := map[*catalog.Part][]*catalog.Part{}
 	for _, entry := range entries {
 		if entry.Kind != catalog.Manifest {
 			parts = append(parts, entry)
@@ -31,16 +33,21 @@ func (s *Store) listSurvivingParts(
 		}
 		listedParts, err := listManifestParts(ctx, entry)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		for _, listedPart := range s.adoptListedParts(entry, listedParts) {
+		partsByManifest[entry] = s.adoptListedParts(entry, listedParts)
+		for _, listedPart := range partsByManifest[entry] {
 			if isSelected(listedPart) {
 				archivedParts = append(archivedParts, listedPart)
 			}
 		}
 	}
 	archivedParts, err = s.Bucket.RemoveLostParts(ctx, archivedParts, maxBatchWait)
-	return append(parts, archivedParts...), err
+	losses = []lostParts{s.selectLostParts(selectedEntries, nil)}
+	for manifest, listedParts := range partsByManifest {
+		losses = append(losses, s.selectLostParts(listedParts, manifest))
+	}
+	return append(parts, archivedParts...), losses, err
 }
 
 // adoptListedParts returns copies of the entries of a manifest file that this cluster can compare with its own. A
@@ -71,6 +78,6 @@ func (s *Store) IsLostWithRows(ctx context.Context, index *catalog.Part) bool {
 	if !s.IsLost(ctx, index) {
 		return false
 	}
-	parts, err := s.listSurvivingParts(ctx, index.CanIndex, s.ListManifestParts)
+	parts, _, err := s.listSurvivingParts(ctx, index.CanIndex, s.ListManifestParts)
 	return err == nil && len(parts) == 0
 }

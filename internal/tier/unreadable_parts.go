@@ -63,26 +63,53 @@ func (s *Store) lookUpSearchedObject(ctx context.Context, entry *catalog.Part) (
 	return false, nil
 }
 
-// checkUnreadableParts fails if one of r.unreadableParts can have a row that the ascending storedRows lacks.
-func (r *rowSearch) checkUnreadableParts(storedRows []uint32) error {
-	if len(r.unreadableParts) == 0 {
+// checkMissingRows returns nil once no part can return with a row that the ascending storedRows lacks.
+func (s *Store) checkMissingRows(ctx context.Context, search *rowSearch, storedRows []uint32) error {
+	hasLoss := slices.ContainsFunc(search.losses, func(lost lostParts) bool { return len(lost.parts) > 0 })
+	if len(search.unreadableParts) == 0 && !hasLoss {
 		return nil
 	}
-	selector := r.selector
-	for row, service := range mapOrigins(r.rows, func(origin []byte) string {
-		return string(block.GetOriginService(origin))
-	}) {
-		if _, isStored := slices.BinarySearch(storedRows, uint32(row)); isStored {
-			continue
+	missingRows := search.listMissingRows(storedRows)
+	for _, unreadable := range search.unreadableParts {
+		if canHaveRows(unreadable.entry, missingRows) {
+			return model.Errorf(model.CodeUnavailable, "an earlier attempt can be in part=%d, which %s",
+				unreadable.entry.ID, unreadable.reason)
 		}
-		rowTime := r.rows.GetTimes()[row]
-		selector.Services, selector.Times = []string{service}, model.TimeRange{Start: rowTime, End: rowTime + 1}
-		for _, unreadable := range r.unreadableParts {
-			if selector.Matches(unreadable.entry) {
-				return model.Errorf(model.CodeUnavailable, "an earlier attempt can be in part=%d, which %s",
-					unreadable.entry.ID, unreadable.reason)
-			}
+	}
+	for _, lost := range search.losses {
+		if err := s.finalizeAbsences(ctx, lost, missingRows); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// listMissingRows returns a selector for each row that the ascending storedRows lacks.
+func (r *rowSearch) listMissingRows(storedRows []uint32) (selectors []catalog.Selector) {
+	selector := r.selector
+	for row, services := range mapOrigins(r.rows, func(origin []byte) []string {
+		if service := block.GetOriginService(origin); !hasMask(service) {
+			return []string{string(service)}
+		}
+		return nil
+	}) {
+		if _, isStored := slices.BinarySearch(storedRows, uint32(row)); !isStored {
+			rowTime := r.rows.GetTimes()[row]
+			selector.Services, selector.Times = services, model.TimeRange{Start: rowTime, End: rowTime + 1}
+			selectors = append(selectors, selector)
+		}
+	}
+	return selectors
+}
+
+func canHaveRows(entry *catalog.Part, rows []catalog.Selector) bool {
+	hasMaskedService := slices.ContainsFunc(entry.Segments, func(segment model.Segment) bool {
+		return hasMask([]byte(segment.FirstService + segment.LastService))
+	})
+	return slices.ContainsFunc(rows, func(row catalog.Selector) bool {
+		if hasMaskedService {
+			row.Services = nil
+		}
+		return row.Matches(entry)
+	})
 }

@@ -11,7 +11,9 @@ Status: fixed
 **Fix.** From cluster version 6 a stream records which kind began it, and the other kind goes to the session `@anonymous` or `@numbered`. Giving every
 headerless batch another session would have changed the listing of all stock senders.
 
-**Remaining.** The mark is not spilled, and older streams lack it until a numbered batch is stored. A host's first headerless batches then still
-take numbers (`headerless_batch_takes_number_of_idle_stream`).
+A spill keeps the mark as a second record of the batch index. That costs one more lookup for the first batch of a stream.
 
-**Test.** `TestHeaderlessBatchesTakeNoSequenceNumbers`.
+**Remaining.** No earlier release has recorded whether a stream is numbered, so it lacks the mark until a numbered batch is stored. A host's first headerless batches then still
+take numbers (`headerless_batch_takes_number_of_idle_stream`). Moving them out of every unmarked stream would change the session of all stock senders at the upgrade.
+
+**Test.** `TestHeaderlessBatchesTakeNoSequenceNumbers`, whose cases with a spill failed without the record. `TestFirstHeaderlessBatchTakesNoNumberOfAnUpgradedStream` is expected to fail.

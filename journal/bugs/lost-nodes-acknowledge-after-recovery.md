@@ -13,6 +13,9 @@ until then as a gap. The end of a partition thus both fences the nodes and corre
 
 Keeping the doubt until each lost node has confirmed its exit was rejected. A destroyed machine never does, so after every ordinary recovery no window would be `complete` again.
 
-**What remains.** A node that is powered off or restarted before it learns of the recovery reports nothing.
+A node that was powered off or restarted before it learned of the recovery had forgotten those times. While a member is unreachable, each node now saves them in `fencing.json`, up to 3 s ahead,
+and reports them when a later process is fenced. That costs a small synced write every 2 s during outages.
 
-**Test.** `TestFencedNodesStateTheBatchesThatTheyHaveAcknowledgedSince`, `TestLateBatchesOfAFencedNodeAreStatedOnce`. `TestWindowLongAfterARecoveryHasItsDoubt` is expected to fail.
+**What remains.** A node that never runs again reports nothing, and no other has the information. One that stops within a second of its first late batch has not saved it.
+
+**Test.** `TestFencedNodesStateTheBatchesThatTheyHaveAcknowledgedSince`, `TestLateBatchesOfAFencedNodeAreStatedOnce`, and `TestFencedNodesStateTheBatchesOfTheirEarlierProcesses`, which failed without the saved times. `TestWindowLongAfterARecoveryHasItsDoubt` is expected to fail.

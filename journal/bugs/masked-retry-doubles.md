@@ -9,6 +9,7 @@ Status: fixed
 **Cause.** The search compared the rows as the current rules masked them.
 
 **Fix.** Rows are also equal if they differ only where one has a mask. Applying the former rules is impossible, since an erasure deletes its own.
-A rule that masks the service's name in only one of the attempts still hides the rows, because parts are searched by service (`masked_service_hides_resent_rows`).
+A rule can also mask the service's name in only one attempt (`masked_service_hides_resent_rows`). For a tenant that has had rules, the search therefore opens the parts of all
+services, and compares the names of their blocks like any other text. That costs such a resend more reads of part indexes.
 
-**Test.** `TestTextsAreEqualApartFromMasks`, `TestResendsStoreEachRecordOnce`.
+**Test.** `TestTextsAreEqualApartFromMasks`, `TestResendsStoreEachRecordOnce`, and `TestRowsAreFoundAfterARuleHasMaskedTheirService`, which was an expected failure.

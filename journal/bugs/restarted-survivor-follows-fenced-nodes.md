@@ -10,6 +10,9 @@ Status: fixed
 
 **Fix.** A node asks no other until its replica has replayed its log, and then none that is fenced. After a recovery, it uses a seed only once an announcement has given its ID.
 
-**What remains.** A node without a replica of the catalog knows no fenced node at its start. It can follow them until they reach the bucket or a member that knows of the recovery.
+A node without a replica of the catalog knew no fenced node at its start (`survivor_without_catalog_follows_fenced_nodes`). Every node now saves them in `fencing.json`, within a second of
+learning of them. One that was down throughout the recovery has nothing to save.
 
-**Test.** `TestFencedNodesAreNeverAskedForTheLeader`, and 24 of 24 runs of the test above. `TestRestartedNodeWithoutTheCatalogAsksNoFencedNode` is expected to fail; it shows only whom the node asks.
+**Cost.** One more file in the data directory.
+
+**Test.** `TestFencedNodesAreNeverAskedForTheLeader`, and 24 of 24 runs of the test above. `TestRestartedNodeWithoutTheCatalogAsksNoFencedNode` was an expected failure; it shows only whom the node asks.

@@ -2,9 +2,11 @@ package membership
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -169,6 +171,16 @@ func TestRecoveryRestartsAllGroupsFromOneOfThreeNodes(t *testing.T) {
 }
 
 func TestFencedNodesStateTheBatchesThatTheyHaveAcknowledgedSince(t *testing.T) {
+	checkLateBatchesAreStated(t, false)
+}
+
+func TestFencedNodesStateTheBatchesOfTheirEarlierProcesses(t *testing.T) {
+	checkLateBatchesAreStated(t, true)
+}
+
+// checkLateBatchesAreStated writes to nodes that a recovery has given up. With isRestarted, the one that has acknowledged the
+// batch is killed before it learns of that.
+func checkLateBatchesAreStated(t *testing.T, isRestarted bool) {
 	c := startCluster(t, noFlushConfiguration, allRoles, allRoles, allRoles)
 	survivor, lost := c.nodes[2], c.nodes[:2]
 	c.writeLogs(survivor, recordCount, 0)
@@ -201,7 +213,19 @@ func TestFencedNodesStateTheBatchesThatTheyHaveAcknowledgedSince(t *testing.T) {
 
 	survivor.Kill()
 	sendSignal(syscall.SIGCONT, lost...)
+	writeTime := time.Now().UnixNano()
 	c.writeLogs(lost[0], 1, 0)
+	if isRestarted {
+		c.waitUntil("the node has saved the time of the batch", func() bool {
+			var file struct {
+				LastTimes map[string]int64 `json:"last_times"`
+			}
+			data, err := os.ReadFile(filepath.Join(lost[0].DataDirectory, "fencing.json"))
+			return err == nil && json.Unmarshal(data, &file) == nil && file.LastTimes["default"] > writeTime
+		})
+		lost[0].Kill()
+		lost[0].start()
+	}
 	survivor.start()
 	c.waitUntil("the fenced node exits", func() bool { return !lost[0].IsRunning() })
 	waitForLoss(true)

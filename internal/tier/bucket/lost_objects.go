@@ -13,7 +13,7 @@ import (
 )
 
 // An object is lost if the operator has accepted missing objects, and the bucket has lacked it for the retry timeout.
-// It then stays lost until the node restarts.
+// It then stays lost until CheckObject finds it, and while its part is absent.
 
 const (
 	findLostObjectsMethod = "tier.find_lost_objects"
@@ -25,10 +25,10 @@ type lossRequest struct {
 	MaxWait time.Duration // The request fails if the retry timeout of a missing object ends later.
 }
 
-// IsKnownLost reports whether RemoveLostParts has found the object of entry lost.
+// IsKnownLost reports whether entry is absent, or RemoveLostParts has found its object lost.
 func (b *Bucket) IsKnownLost(entry *catalog.Part) bool {
-	if entry.GetTier() != model.Cold {
-		return false
+	if entry.IsAbsent() || entry.GetTier() != model.Cold {
+		return entry.IsAbsent()
 	}
 	_, isLost := b.lostObjects.Load(entry.Locations[0].Copy)
 	return isLost
@@ -39,6 +39,7 @@ func (b *Bucket) CheckObject(ctx context.Context, entry *catalog.Part) (exists b
 	id := GetObjectID(entry)
 	if exists, err = b.Client.HasObject(ctx, GetObjectKey(id), entry.SizeBytes); exists {
 		b.missingObjects.Delete(id)
+		b.lostObjects.Delete(id)
 	} else if err == nil {
 		b.missingObjects.LoadOrStore(id, time.Now())
 	}

@@ -28,6 +28,7 @@ type Catalog interface {
 	CommitMerge(ctx context.Context, command catalog.RewriteCommand) error
 	CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error
 	Relocate(ctx context.Context, part model.PartID, add []catalog.Location, remove []model.CopyID) error
+	UpdateAbsences(ctx context.Context, command catalog.AbsenceCommand) error
 	ConfirmDeleted(ctx context.Context, copies []model.CopyID) error
 }
 

@@ -293,6 +293,10 @@ func (c *testCluster) Relocate(
 	return c.commit(catalog.Command{Relocate: &catalog.RelocateCommand{Part: id, Add: add, Remove: remove}})
 }
 
+func (c *testCluster) UpdateAbsences(_ context.Context, command catalog.AbsenceCommand) error {
+	return c.commit(catalog.Command{Absence: &command})
+}
+
 func (c *testCluster) ConfirmDeleted(_ context.Context, copies []model.CopyID) error {
 	return c.commit(catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: copies}})
 }

@@ -174,6 +174,7 @@ func (m *Mover) Run(ctx context.Context) {
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "fetch the tier ages", m.fetchTierAges) })
 	group.Go(func() { m.repeat(ctx, m.options.PollInterval, "save the cold horizon", m.coldHorizon.saveFile) })
 	group.Go(func() { m.runBackups(ctx) })
+	group.Go(func() { m.runAbsenceUpdates(ctx) })
 	group.Wait()
 }
 

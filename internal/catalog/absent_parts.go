@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// A part whose object the operator has accepted as lost stays live, so that retention, erasures and backups treat it like
+// any other, and its object can return. Only plans omit it.
+
+const (
+	// lossMergeDistance bounds the number of losses. Coverage extends each by as much.
+	lossMergeDistance = int64(time.Hour)
+	// absenceChangeEpochCount bounds the number of absenceChanges: one takes the later ones of as many epochs.
+	absenceChangeEpochCount = 1000
+)
+
+// Absence is the last range of epochs whose plans omit a part. It exists from model.Version060.
+type Absence struct {
+	FirstEpoch model.EpochNumber `cbor:",omitempty"` // Zero if the part has never been absent.
+	EndEpoch   model.EpochNumber `cbor:",omitempty"` // Exclusive. Zero until the object returns.
+	// IsFinal means that a resend can have stored rows of the part again, so that it must not return.
+	IsFinal bool `cbor:",omitempty"`
+}
+
+func (a Absence) includes(epoch model.EpochNumber) bool {
+	return a.FirstEpoch != 0 && a.FirstEpoch <= epoch && (a.EndEpoch == 0 || epoch < a.EndEpoch)
+}
+
+// precedes reports whether neither epoch nor a later one omits the part.
+func (a Absence) precedes(epoch model.EpochNumber) bool {
+	return a.FirstEpoch == 0 || a.EndEpoch != 0 && a.EndEpoch <= epoch
+}
+
+// IsAbsent reports whether the plans of the next epoch will omit p.
+func (p *Part) IsAbsent() bool { return p.Absence.FirstEpoch != 0 && p.Absence.EndEpoch == 0 }
+
+// AbsenceCommand changes the Absence of live parts with rows from the next epoch on, and states the loss of those rows.
+type AbsenceCommand struct {
+	Lost    []model.PartID `cbor:",omitempty"`
+	IsFinal bool           `cbor:",omitempty"` // Of Lost.
+	// Unarchive, if set, lists the parts of Lost. Its parts first replace their manifest file.
+	Unarchive *ArchiveCommand `cbor:",omitempty"`
+	// Returned have their objects again. Those with Absence.IsFinal stay absent.
+	Returned []model.PartID `cbor:",omitempty"`
+}
+
+func (c *contents) updateAbsences(command *AbsenceCommand) error {
+	lostParts, err := c.resolveLostParts(command)
+	if err != nil {
+		return err
+	}
+	var losses []Loss
+	for _, part := range lostParts {
+		if !part.IsAbsent() {
+			for _, segment := range part.Segments {
+				times := model.TimeRange{Start: segment.Times.Start - lossMergeDistance, End: segment.Times.End}
+				losses = append(losses, Loss{Tenant: segment.Tenant, Times: times})
+			}
+			part.Absence = Absence{FirstEpoch: c.getNextEpochNumber()}
+			c.recordAbsenceChange(&part)
+		}
+		part.Absence.IsFinal = part.Absence.IsFinal || command.IsFinal
+		c.parts.replace(&part)
+	}
+	if losses = mergeLosses(losses); len(losses) > 0 {
+		for index := range losses {
+			losses[index].Times.Start += lossMergeDistance
+		}
+		c.addLosses(losses...)
+	}
+	for _, id := range command.Returned {
+		if part := c.parts.get(id); part != nil && part.IsAbsent() && !part.Absence.IsFinal {
+			updatedPart := *part
+			updatedPart.Absence.EndEpoch = c.getNextEpochNumber()
+			c.parts.replace(&updatedPart)
+			c.recordAbsenceChange(part)
+		}
+	}
+	return nil
+}
+
+// absenceChange has the rows of a tenant that the epochs from FirstEpoch to LastEpoch can have lost or regained.
+type absenceChange struct {
+	Rows                  Selector
+	FirstEpoch, LastEpoch model.EpochNumber
+}
+
+func (c *contents) recordAbsenceChange(part *Part) {
+	changes, epoch := slices.Clone(c.AbsenceChanges), c.getNextEpochNumber()
+	for _, segment := range part.Segments {
+		index := slices.IndexFunc(changes, func(change absenceChange) bool {
+			return change.Rows.Tenant == segment.Tenant && epoch-change.FirstEpoch < absenceChangeEpochCount
+		})
+		if index < 0 {
+			index, changes = len(changes), append(changes, absenceChange{FirstEpoch: epoch})
+		}
+		rows := Selector{Tenant: segment.Tenant, Signals: []model.Signal{segment.Signal}, Times: segment.Times}
+		changes[index].Rows, changes[index].LastEpoch = changes[index].Rows.Include(rows), epoch
+	}
+	c.AbsenceChanges = changes
+}
+
+// resolveLostParts returns the entries of command.Lost, and applies command.Unarchive unless it fails.
+func (c *contents) resolveLostParts(command *AbsenceCommand) (parts []Part, err error) {
+	if len(command.Lost) == 0 {
+		return nil, nil
+	}
+	ids := command.Lost
+	if command.Unarchive != nil {
+		ids = []model.PartID{command.Unarchive.Manifest.ID}
+	}
+	if parts, err = c.getLiveParts(ids); err != nil {
+		return nil, err
+	}
+	for _, part := range parts {
+		// A part has one Absence, so a readable epoch of the previous one would get other rows.
+		isReadable := len(c.epochs) > 0 && !part.Absence.precedes(c.epochs[0].Number)
+		if !part.IsAbsent() && (isReadable || part.GetTier() != model.Cold || len(part.Segments) == 0) {
+			return nil, model.Errorf(model.CodeConflict, "part=%d has files, no rows, or a readable absence=%+v",
+				part.ID, part.Absence)
+		}
+	}
+	if command.Unarchive == nil {
+		return parts, nil
+	}
+	firstID := c.NextPartID
+	if err := c.unarchiveParts(command.Unarchive); err != nil {
+		return nil, err
+	}
+	parts = nil
+	for index, input := range command.Unarchive.Inputs {
+		if slices.Contains(command.Lost, input.ID) {
+			parts = append(parts, *c.parts.get(firstID + model.PartID(index)))
+		}
+	}
+	return parts, nil
+}
+
+// checkAbsentInputs refuses a command that would copy rows to a part that other epochs read. A horizon of zero means
+// that only the next epochs read the outputs.
+func checkAbsentInputs(inputs []Part, horizon model.EpochNumber) error {
+	for _, input := range inputs {
+		if input.IsAbsent() || horizon != 0 && !input.Absence.precedes(horizon) {
+			return model.Errorf(model.CodeConflict, "part=%d has absence=%+v", input.ID, input.Absence)
+		}
+	}
+	return nil
+}

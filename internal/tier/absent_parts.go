@@ -1,0 +1,124 @@
+package tier
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// maxAbsenceCount keeps the losses of one command from being stated for all tenants.
+	maxAbsenceCount          = 256
+	absenceLookupConcurrency = 16
+)
+
+// lostParts are parts with lost objects.
+type lostParts struct {
+	parts     []*catalog.Part
+	unarchive *catalog.ArchiveCommand // Set if a manifest file lists parts.
+}
+
+// selectLostParts returns those of parts that are known to be lost. manifest is nil unless it lists exactly parts.
+func (s *Store) selectLostParts(parts []*catalog.Part, manifest *catalog.Part) (lost lostParts) {
+	lost.parts = slices.DeleteFunc(slices.Clone(parts), func(entry *catalog.Part) bool {
+		return !s.Bucket.IsKnownLost(entry)
+	})
+	if manifest != nil && len(lost.parts) > 0 {
+		lost.unarchive = &catalog.ArchiveCommand{Manifest: *manifest}
+		for _, entry := range parts {
+			lost.unarchive.Inputs = append(lost.unarchive.Inputs, *entry)
+		}
+	}
+	return lost
+}
+
+// UpdateAbsences removes the parts with lost objects from later plans, and brings back those whose objects have returned.
+// It returns the number of objects that it has considered.
+func (s *Store) UpdateAbsences(ctx context.Context, isLossAccepted bool) (objectCount int, err error) {
+	entries := s.Catalog.State().ListParts(func(entry *catalog.Part) bool {
+		return entry.IsLive() && len(entry.Segments) > 0 &&
+			(entry.IsAbsent() || isLossAccepted && entry.GetTier() == model.Cold)
+	})
+	objectCount = len(entries)
+	if entries, err = s.findAndCommitLosses(ctx, entries, nil); err != nil {
+		return objectCount, err
+	}
+	for _, manifest := range entries {
+		if manifest.Kind != catalog.Manifest {
+			continue
+		}
+		listedParts, listError := s.ListManifestParts(ctx, manifest)
+		if objectCount += len(listedParts); listError == nil {
+			_, listError = s.findAndCommitLosses(ctx, s.adoptListedParts(manifest, listedParts), manifest)
+		}
+		err = cmp.Or(err, listError) // A corrupt file must not keep the others.
+	}
+	return objectCount, err
+}
+
+// findAndCommitLosses returns the surviving parts. For those of a manifest file, it fails instead of awaiting a retry
+// timeout, so that the timeouts of all files overlap.
+func (s *Store) findAndCommitLosses(
+	ctx context.Context, parts []*catalog.Part, manifest *catalog.Part,
+) ([]*catalog.Part, error) {
+	maxWait := catalog.ReservationLifetime
+	if manifest != nil {
+		maxWait = 0
+	}
+	survivingParts, err := s.Bucket.RemoveLostParts(ctx, parts, maxWait)
+	if err == nil {
+		_, err = s.commitAbsences(ctx, s.selectLostParts(parts, manifest), false)
+	}
+	return survivingParts, err
+}
+
+// commitAbsences looks up each object once more, since a node remembers a loss. It reports whether one has returned.
+func (s *Store) commitAbsences(ctx context.Context, lost lostParts, isFinal bool) (hasReturned bool, err error) {
+	parts := slices.DeleteFunc(slices.Clone(lost.parts), func(entry *catalog.Part) bool { return entry.Absence.IsFinal })
+	chunkSize := maxAbsenceCount
+	if lost.unarchive != nil { // The file has one tenant, and its parts get other IDs.
+		chunkSize = len(lost.unarchive.Inputs)
+	}
+	for chunk := range slices.Chunk(parts, chunkSize) {
+		exists := make([]bool, len(chunk))
+		if s.Bucket.Client != nil {
+			err = admission.ForEach(ctx, len(chunk), absenceLookupConcurrency, func(ctx context.Context, index int) (err error) {
+				exists[index], err = s.Bucket.CheckObject(ctx, chunk[index])
+				return err
+			})
+		}
+		command := catalog.AbsenceCommand{IsFinal: isFinal, Unarchive: lost.unarchive}
+		for index, entry := range chunk {
+			hasReturned = hasReturned || exists[index]
+			if exists[index] && entry.IsAbsent() {
+				command.Returned = append(command.Returned, entry.ID)
+			} else if !exists[index] && (isFinal || !entry.IsAbsent()) {
+				command.Lost = append(command.Lost, entry.ID)
+			}
+		}
+		if err == nil && len(command.Lost)+len(command.Returned) > 0 {
+			err = s.Catalog.UpdateAbsences(ctx, command)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return hasReturned, nil
+}
+
+// finalizeAbsences must precede the storing of missingRows. It keeps the lost parts that can have them from returning.
+func (s *Store) finalizeAbsences(ctx context.Context, lost lostParts, missingRows []catalog.Selector) error {
+	if s.Catalog.State().GetClusterVersion() < model.Version060 {
+		return nil
+	}
+	lost.parts = slices.DeleteFunc(lost.parts, func(entry *catalog.Part) bool { return !canHaveRows(entry, missingRows) })
+	hasReturned, err := s.commitAbsences(ctx, lost, true)
+	if err == nil && hasReturned {
+		return model.Errorf(model.CodeUnavailable, "an earlier attempt can be in an object that has just returned")
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package mover
+
+import (
+	"context"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
+	"github.com/epochstore/epochstore/internal/waittest"
+)
+
+// isObjectPlanned reports whether the plan of the next epoch reads the object of entry.
+func (c *testCluster) isObjectPlanned(entry *catalog.Part) bool {
+	c.advanceTime(0)
+	plan, err := c.state.BuildPlan(c.state.GetNewestEpoch(), catalog.Selector{Tenant: "a", Times: model.AllTime})
+	requireSuccess(c.t, err)
+	return slices.ContainsFunc(plan.Parts, func(planned catalog.PlannedPart) bool {
+		return bucket.GetObjectID(planned.Part) == bucket.GetObjectID(entry)
+	})
+}
+
+// acceptReversibleLoss returns a function that puts the object of entry back.
+func (c *testCluster) acceptReversibleLoss(entry *catalog.Part) (restoreObject func()) {
+	data, err := os.ReadFile(c.getObjectPath(entry))
+	requireSuccess(c.t, err)
+	c.acceptLoss(entry)
+	return func() {
+		requireSuccess(c.t, c.objects.Put(c.t.Context(), bucket.GetObjectKey(bucket.GetObjectID(entry)), data))
+	}
+}
+
+func TestAcceptedLossIsAGapUntilItsObjectReturns(t *testing.T) {
+	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.simulator.SetFaults(objsim.Faults{})
+	c.flush(0, c.buildBlock("a", 30*day, 10), c.buildBlock("a", 40*day, 10))
+	c.compact()
+	c.waitUntilOnlyLiveCopiesRemain()
+	lost, intact := c.listLiveParts()[0], c.listLiveParts()[1]
+	restoreObject := c.acceptReversibleLoss(lost)
+	c.waitUntil("plans omit the lost part", func() bool { return !c.isObjectPlanned(lost) })
+	losses := c.state.ListLosses(c.state.GetNewestEpoch(), "a")
+	if !c.isObjectPlanned(intact) || !slices.Equal(losses, []model.TimeRange{lost.Times}) {
+		t.Errorf("losses=%v, expected only times=%v, and a plan with part=%d", losses, lost.Times, intact.ID)
+	}
+	restoreObject()
+	c.waitUntil("plans have the returned part", func() bool { return c.isObjectPlanned(lost) })
+}
+
+func TestRowsOfAnAcceptedLossDoNotReturn(t *testing.T) {
+	for name, isArchived := range map[string]bool{"in the catalog": false, "in a manifest file": true} {
+		t.Run(name, func(t *testing.T) {
+			c, pointTime := restorePoints(t, "lost", "intact")
+			lost, intact, store := c.listLiveParts()[0], c.listLiveParts()[1], c.nodes[0].store
+			if isArchived {
+				c.archiveListableParts(*lost, *intact)
+			}
+			restoreObject := c.acceptReversibleLoss(lost)
+			c.requireAbsence("lost", pointTime) // A resend now stores the point again.
+			restoreObject()
+			waittest.WaitForSuccess(t, waitTimeout, func() error {
+				_, err := store.UpdateAbsences(t.Context(), false)
+				return err
+			})
+			if c.isObjectPlanned(lost) || !c.isObjectPlanned(intact) {
+				t.Errorf("parts=%v, expected a plan with only the intact one", listPartIDs(c.listLiveParts()))
+			}
+			if count, err := c.countRestoredRows("intact", pointTime); err != nil || count != 1 {
+				t.Errorf("the intact part has row_count=%d error=%v, expected 1", count, err)
+			}
+		})
+	}
+}
+
+func TestResendFindsTheRowsOfAnObjectThatHasJustReturned(t *testing.T) {
+	c, pointTime := restorePoints(t, "host")
+	entry := c.listLiveParts()[0]
+	c.archiveListableParts(*entry)
+	restoreObject := c.acceptReversibleLoss(entry)
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
+		_, err := c.nodes[0].store.UpdateAbsences(t.Context(), true)
+		return err
+	})
+	if parts := c.listLiveParts(); len(parts) != 1 || !parts[0].IsAbsent() {
+		t.Fatalf("parts=%v, expected one absent part", listPartIDs(parts))
+	}
+	restoreObject()
+	if _, err := c.countRestoredRows("host", pointTime); !model.HasCode(err, model.CodeUnavailable) {
+		t.Fatalf("error=%v, expected code=%s", err, model.CodeUnavailable)
+	}
+	if count, err := c.countRestoredRows("host", pointTime); err != nil || count != 1 || !c.isObjectPlanned(entry) {
+		t.Errorf("row_count=%d error=%v, expected 1 in a planned part", count, err)
+	}
+}
+
+// archiveListableParts replaces parts by a manifest file that a search selects and can list.
+func (c *testCluster) archiveListableParts(parts ...catalog.Part) {
+	c.listManifestParts = func(context.Context, *catalog.Part) ([]catalog.Part, error) { return parts, nil }
+	c.advanceTime(2 * catalog.RecentEpochLifetime)
+	data := []byte("manifest")
+	locations, err := c.nodes[0].store.Put(c.t.Context(), data, model.Cold)
+	requireSuccess(c.t, err)
+	manifest := catalog.Part{Locations: locations, SizeBytes: int64(len(data))}
+	for _, entry := range parts {
+		manifest.Segments = append(manifest.Segments, entry.Segments...)
+	}
+	c.mustCommit(catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: parts, Manifest: manifest}})
+}
