@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 // countRetriedRows searches on the first node like a retry of the point of restorePoints.
@@ -22,10 +24,13 @@ func (c *testCluster) countRetriedRows(pointTime time.Time) (int, error) {
 }
 
 // interceptRequests gives the first node a bucket that answers with the status of getStatus, unless that is zero.
-func (c *testCluster) interceptRequests(retryTimeout time.Duration, getStatus func() int) {
+func (c *testCluster) interceptRequests(retryTimeout time.Duration, getStatus func(path string) int) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if status := getStatus(); status != 0 {
+		if status := getStatus(request.URL.Path); status != 0 {
 			writer.WriteHeader(status)
+			if status == http.StatusNotFound {
+				_, _ = writer.Write([]byte("<Error><Code>NoSuchKey</Code></Error>"))
+			}
 		} else {
 			c.simulator.ServeHTTP(writer, request)
 		}
@@ -39,7 +44,7 @@ func (c *testCluster) interceptRequests(retryTimeout time.Duration, getStatus fu
 func TestRetryOfColdRowsNeedsTheBucketOnlyAfterAKnownLoss(t *testing.T) {
 	c, pointTime := restorePoints(t, "host")
 	var status atomic.Int32
-	c.interceptRequests(time.Second, func() int { return int(status.Load()) })
+	c.interceptRequests(time.Second, func(string) int { return int(status.Load()) })
 	status.Store(http.StatusServiceUnavailable)
 	if count, err := c.countRetriedRows(pointTime); err != nil || count != 1 {
 		t.Errorf("row_count=%d error=%v during an outage, expected 1", count, err)
@@ -58,8 +63,8 @@ func TestRetryOfColdRowsNeedsTheBucketOnlyAfterAKnownLoss(t *testing.T) {
 func TestRetryOfColdRowsOutlastsAStaleNotFound(t *testing.T) {
 	c, pointTime := restorePoints(t, "host")
 	var requestCount atomic.Int32
-	c.interceptRequests(time.Hour, func() int {
-		if requestCount.Add(1) <= 5 {
+	c.interceptRequests(time.Hour, func(path string) int {
+		if strings.Contains(path, bucket.ObjectKeyPrefix) && requestCount.Add(1) <= 5 {
 			return http.StatusNotFound
 		}
 		return 0
