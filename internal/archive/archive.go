@@ -81,13 +81,22 @@ func (a *Archive) Run(ctx context.Context) {
 
 func (a *Archive) archiveParts(ctx context.Context) error {
 	state := a.options.Catalog.State()
-	oldestEpoch, leaseTime := state.GetOldestEpoch(), state.GetLeaseTime()
+	leaseTime := state.GetLeaseTime()
 	newestDay := model.FloorTime(state.GetRetentionTime()-int64(max(settleDelay, a.options.WarmAge)), dayNanos)
 	candidates := state.ListParts(func(part *catalog.Part) bool {
-		return catalog.IsArchivable(part, oldestEpoch) && len(part.Segments) > 0 && part.Times.End <= newestDay &&
-			leaseTime-part.CreatedAt > settleDelay
+		return len(part.Segments) > 0 && part.Times.End <= newestDay && leaseTime-part.CreatedAt > settleDelay
 	})
-	for _, parts := range groupParts(candidates) {
+	partsByGroup := map[catalog.ArchiveGroup][]*catalog.Part{}
+	for _, part := range candidates {
+		if group, isArchivable := state.FindArchiveGroup(part); isArchivable {
+			partsByGroup[group] = append(partsByGroup[group], part)
+		}
+	}
+	var files [][]*catalog.Part
+	for _, parts := range partsByGroup {
+		files = append(files, groupParts(parts)...)
+	}
+	for _, parts := range files {
 		manifest, err := a.writeManifest(ctx, parts)
 		if err != nil {
 			return err

@@ -29,10 +29,14 @@ type memoryCluster struct {
 }
 
 func newMemoryCluster(t *testing.T) *memoryCluster {
+	return newMemoryClusterAtVersion(t, model.Version050)
+}
+
+func newMemoryClusterAtVersion(t *testing.T, version model.ClusterVersion) *memoryCluster {
 	m := &memoryCluster{state: catalog.NewState(), objects: map[model.CopyID][]byte{}}
 	m.mustApply(t, catalog.Command{
 		Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testNow,
-			ClusterVersion: model.Version050},
+			ClusterVersion: version},
 	})
 	m.mustApply(t, catalog.Command{
 		Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}},
@@ -229,5 +233,35 @@ func TestColdPartsThatCanReturnToTheDisksAreNotArchived(t *testing.T) {
 	requireSuccess(t, New(Options{Catalog: cluster, Store: cluster, WarmAge: 2 * model.Week}).archiveParts(t.Context()))
 	if count := len(cluster.state.ListParts((*catalog.Part).IsLive)); count != minPartCount+1 {
 		t.Errorf("entry_count=%d, expected the %d recent parts and one manifest file", count, minPartCount)
+	}
+}
+
+func TestLongPinsDelayNoArchivingAndKeepTheirRows(t *testing.T) {
+	const dayCount = 3
+	for version, expectedEntryCount := range map[model.ClusterVersion]int{
+		model.Version050: 1 + (dayCount-1)*minPartCount, model.Version060: dayCount,
+	} {
+		cluster := newMemoryClusterAtVersion(t, version)
+		archive := New(Options{Catalog: cluster, Store: cluster})
+		var epochs []*catalog.Epoch
+		for index := range dayCount {
+			cluster.importDay(t, 30+index, minPartCount)
+			cluster.advance(t, 2*settleDelay)
+			cluster.mustApply(t, catalog.Command{
+				Pin: &catalog.PinCommand{Tenant: testTenant, Lease: 30 * model.Day, MaxPins: dayCount},
+			})
+			epochs = append(epochs, cluster.state.GetNewestEpoch())
+		}
+		cluster.advance(t, 2*settleDelay)
+		requireSuccess(t, archive.archiveParts(t.Context()))
+		if count := len(cluster.state.ListParts((*catalog.Part).IsLive)); count != expectedEntryCount {
+			t.Errorf("version=%d: entry_count=%d, expected %d", version, count, expectedEntryCount)
+		}
+		for index, epoch := range epochs {
+			parts := listPlannedParts(t, archive, epoch, catalog.Selector{Tenant: testTenant, Times: model.AllTime})
+			if expected := (index + 1) * minPartCount; len(parts) != expected {
+				t.Errorf("version=%d: pin_index=%d has part_count=%d, expected %d", version, index, len(parts), expected)
+			}
+		}
 	}
 }

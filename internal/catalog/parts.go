@@ -229,35 +229,3 @@ func (c *contents) relocatePart(command *RelocateCommand) error {
 	}
 	return nil
 }
-
-// IsArchivable reports whether part can move into a manifest file: it is live, has only an object, and every
-// readable epoch includes it, so that the move changes no epoch's rows.
-func IsArchivable(part *Part, oldestEpoch *Epoch) bool {
-	return part.Kind == Rewritten && part.IsLive() && part.GetTier() == model.Cold && oldestEpoch != nil &&
-		part.BeginEpoch <= oldestEpoch.Number && part.Absence.precedes(oldestEpoch.Number)
-}
-
-func (c *contents) archiveParts(command *ArchiveCommand) error {
-	ids := make([]model.PartID, len(command.Inputs))
-	for index, input := range command.Inputs {
-		ids[index] = input.ID
-	}
-	inputs, err := c.getLiveParts(ids)
-	if err != nil {
-		return err
-	}
-	for index, input := range inputs {
-		if len(c.epochs) == 0 || !IsArchivable(&input, c.epochs[0]) ||
-			!slices.Equal(input.Locations, command.Inputs[index].Locations) {
-			return model.Errorf(model.CodeConflict, "part=%d has changed or cannot be archived", input.ID)
-		}
-	}
-	if err := c.validateOutputs(command.Manifest); err != nil {
-		return err
-	}
-	for _, input := range inputs {
-		c.parts.remove(&input)
-	}
-	c.addPart(command.Manifest, Manifest, 0)
-	return nil
-}

@@ -14,6 +14,6 @@ rule, a deleted prefix or bucket. An independent copy is what the bucket's versi
 
 **What is done.** The scrub, which a failed read also starts, restores the object from any version in the bucket that has its checksum. It does not once the loss is accepted, because
 resends can have replaced the rows. Without such a version, reads fail instead of omitting rows, the status names the object and a bucket without versioning, and
-[ingest and merges go on](lost-index-beside-surviving-parts.md) once the loss is accepted.
+[ingest and merges go on](lost-index-beside-surviving-parts.md) once the loss is accepted. Reads then [state a gap](accepted-loss-returns-after-resend.md).
 
 **Test.** `TestDamagedColdObjectIsRestoredFromTheVersionsOfItsBucket`. `TestDamagedObjectIsRepaired` has no versions, and is expected to fail.
