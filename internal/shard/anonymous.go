@@ -46,7 +46,7 @@ func (a *attempt) selectSessionLocked() {
 
 // hashNumberingKey returns the key by which the batch index keeps IsNumbered or IsHeaderless of a spilled stream.
 func hashNumberingKey(stream model.StreamKey, isNumbered bool) batchindex.Key {
-	return hashRecordKey(append(appendStreamKey([]byte{domainStream}, &stream), byte(wire.EncodeFlags(isNumbered))))
+	return hashRecordKey(append(appendStreamKey([]byte{domainStream}, &stream), wire.EncodeFlags(isNumbered)))
 }
 
 func (a *attempt) isSpilledLocked(key batchindex.Key) bool {

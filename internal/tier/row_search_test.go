@@ -5,11 +5,17 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier/member"
 )
 
+type emptyCatalog struct{ member.Catalog }
+
+func (emptyCatalog) State() *catalog.State { return catalog.NewState() }
+
 func TestSearchForStoredRowsIsRefusedBesideTooManyOthers(t *testing.T) {
-	store := &Store{rowSearchSlots: newRowSearchSlots()}
+	store := &Store{Node: &member.Node{Catalog: emptyCatalog{}}, rowSearchSlots: newRowSearchSlots()}
 	if err := store.rowSearchSlots.Acquire(t.Context(), "b", maxRowSearchCount); err != nil {
 		t.Fatal(err)
 	}
