@@ -4,7 +4,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
-- [An object that returns after its accepted loss doubles resent rows](accepted-loss-returns-after-resend.md)
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [A new pod on a lagging host adds rows to a complete window](complete-window-ignores-lagging-source.md)
 - [Ends that coverage misses or misdates](ends-that-are-missed.md)
@@ -63,6 +62,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A restore could select the backup of an abandoned attempt at a new cluster](abandoned-attempt-is-restored.md)
 - [Abandoned backups lost their objects, or were not recognized](abandoned-backup-cases.md)
+- [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
 - [A request got 200 although some of it was ignored](acknowledged-request-partly-ignored.md)
 - [Lost nodes acknowledged batches after the stated gap](acknowledgements-after-a-recovery.md)
 - [Nodes never found the catalog through a seed without it](address-change-with-non-catalog-seed.md)
@@ -196,6 +196,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An empty snapshot ID read without a pin](empty-snapshot-reads-unpinned.md)
 - [An empty value lost the rest of its line](empty-value-deletes-rest-of-line.md)
 - [An end of an instance hid its undelivered records](end-hides-backlog.md)
+- [An equal row of another batch stood for a lost row](equal-row-stands-for-lost-row.md)
 - [A limited erasure masked arriving records outside its scope](erasure-masks-records-outside-its-scope.md)
 - [An erasure masked unrelated incidents and numbers](erasure-masks-unrelated-incident.md)
 - [An erasure missed quotes of values that rows had only in text](erasure-misses-value-without-key.md)
@@ -242,6 +243,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The fault suite dated a batch after its concurrent copy](history-dates-batch-after-its-copy.md)
 - [Cached evidence crossed finalize-upgrade](history-evidence-cache-crosses-finalize.md)
 - [The upgrade silenced the targets of a named Prometheus](history-upgrade-silences-prometheus.md)
+- [One long hold stopped all archiving](hold-stops-archiving.md)
 - [A retry doubled after a removed host rule and a restore into another shard count](host-rule-and-restore-double-retry.md)
 - [One hung disk blocked the reads of healthy nodes](hung-disk-blocks-reads-of-healthy-nodes.md)
 - [A shortened retention forgot idle streams early](idle-stream-after-shorter-retention.md)
@@ -666,10 +668,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Small errors of the web UI](ui-small-cases.md)
 - [Unnoticed corruption and a lost machine lose rows](undetected-corruption-and-lost-node.md)
 - [Copies from before `finalize-upgrade` overwrote the original's objects](unfinalized-copies-overwrite-objects.md)
+- [A recovery before `finalize-upgrade` doubled resends](unfinalized-recovery-doubles-resends.md)
 - [Unlisted objects stayed for ever on a shared prefix](unlisted-objects-on-shared-prefix.md)
 - [An export without a snapshot was aborted after 2 minutes](unpinned-export-aborts-after-two-minutes.md)
 - [An unread stamp was overwritten, and an old disk lost batches](unread-stamp-is-overwritten.md)
 - [A batch with a long backoff was never recognized as a retry](unseen-attempts-hide-retries.md)
+- [A stored record without a time was reported as rejected](untimed-row-of-former-route-is-rejected.md)
 - [Files that a restarted node had not verified were not reported](unverified-files-not-reported.md)
 - [The upgrade to 0.3.0 changed the derived source](upgrade-changes-derived-source.md)
 - [Replicas converted the state of 0.2.0 differently](upgrade-changes-pinned-coverage.md)
