@@ -32,7 +32,7 @@ func AddReports(
 func listBucketReaders(nodes []*catalog.Node, reports map[string]NodeFailures) (readers []model.NodeID) {
 	failureAge := time.Duration(math.MaxInt64)
 	for _, report := range reports {
-		if report.Storage.LacksObjects {
+		if report.Storage.LacksObjects || report.Storage.IsRestoringObjects {
 			return nil
 		} else if report.ObjectStore != "" {
 			failureAge = min(failureAge, report.ObjectStoreAge)

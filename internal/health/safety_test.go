@@ -49,6 +49,8 @@ func TestObjectIsACopyOnlyWhileTheBucketWorks(t *testing.T) {
 	oldFailure := NodeFailures{ObjectStore: "denied", ObjectStoreAge: time.Hour}
 	emptied := oldFailure
 	emptied.Storage.LacksObjects = true
+	restoring := working
+	restoring.Storage.IsRestoringObjects = true
 	for name, testCase := range map[string]struct {
 		reports  [3]NodeFailures
 		isUsable bool
@@ -60,6 +62,7 @@ func TestObjectIsACopyOnlyWhileTheBucketWorks(t *testing.T) {
 		"all nodes are refused":          {[3]NodeFailures{oldFailure, oldFailure, oldFailure}, false},
 		"no node has a bucket":           {[3]NodeFailures{unset, unset, unset}, false},
 		"one node has found it emptied":  {[3]NodeFailures{working, working, emptied}, false},
+		"one node restores objects":      {[3]NodeFailures{working, working, restoring}, false},
 	} {
 		for fileCount := range 3 {
 			inputs := newHealthyInputs()
@@ -73,7 +76,7 @@ func TestObjectIsACopyOnlyWhileTheBucketWorks(t *testing.T) {
 			}
 			result := Assess(inputs)
 			if result.Safe != (testCase.isUsable || fileCount == 2) ||
-				!testCase.isUsable && !hasProblem(result, "object_store") ||
+				!testCase.isUsable && !hasProblem(result, "object_store") && !hasProblem(result, "objects_missing") ||
 				hasProblem(result, "part_under_replicated") != (!testCase.isUsable && fileCount == 1) {
 				t.Errorf("%s, file_count=%d: health=%+v", name, fileCount, result)
 			}

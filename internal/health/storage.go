@@ -27,6 +27,8 @@ type StorageFailures struct {
 	HasBucketVersioning *bool `cbor:"9,keyasint,omitempty"`
 	// LacksObjects means that the node has found none of the cluster's objects at the location that most nodes use.
 	LacksObjects bool `cbor:"30,keyasint,omitempty"`
+	// IsRestoringObjects means that the node has found objects missing, and has not yet found all those of its files.
+	IsRestoringObjects bool `cbor:"31,keyasint,omitempty"`
 	// AwaitsRestore and LacksRestorePoint are those of the node's catalog. The latter is false without a bucket.
 	AwaitsRestore     bool `cbor:"20,keyasint,omitempty"`
 	LacksRestorePoint bool `cbor:"21,keyasint,omitempty"`
@@ -69,7 +71,7 @@ func ListDamagedCopies(failures map[string]NodeFailures) map[model.CopyID]bool {
 }
 
 func (a *assessment) assessStorage(inputs Inputs) {
-	var damagedNodes, unverifiedNodes, damagedObjects, delayedNodes, backupFailures, retentionNodes []string
+	var damagedNodes, unverifiedNodes, damagedObjects, delayedNodes, backupFailures, retentionNodes, restoringNodes []string
 	for _, node := range inputs.Nodes {
 		failures := inputs.Failures[node.Name].Storage
 		if count := len(failures.DamagedCopies); count > 0 {
@@ -85,6 +87,9 @@ func (a *assessment) assessStorage(inputs Inputs) {
 		if failures.Backup != "" {
 			backupFailures = append(backupFailures, node.Name+": "+strings.TrimSuffix(failures.Backup, "."))
 		}
+		if failures.IsRestoringObjects {
+			restoringNodes = append(restoringNodes, node.Name)
+		}
 		if failures.HasOtherRetention {
 			retentionNodes = append(retentionNodes, node.Name)
 		}
@@ -96,6 +101,9 @@ func (a *assessment) assessStorage(inputs Inputs) {
 	a.addProblem(client.SeverityCritical, "object_damaged", slices.Compact(damagedObjects),
 		"Objects that are missing or corrupt: %s. Reads that need one fail.",
 		"Restore them from a version or a replica of the bucket.", &a.Readable)
+	a.addProblem(client.SeverityCritical, "objects_missing", restoringNodes,
+		"Nodes that have found objects missing, and upload them again from their files: %s.",
+		"Find out what has deleted them, and retire no node. Until this ends, no object counts as a copy.")
 	a.addProblem(client.SeverityCritical, "backup_failing", backupFailures, "The catalog backup fails on %s.",
 		"Remove the cause. Until then, a restore lacks the newer data, and no object is deleted.")
 	a.addProblem(client.SeverityWarning, "copy_damaged", damagedNodes, "Nodes with damaged part files: %s.",

@@ -598,6 +598,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
 - [The status called one copy safe, and four of five voters unsafe](safe-status-with-one-copy.md)
+- [The status said safe while missing objects were uploaded again](safe-while-objects-are-restored.md)
 - [The status was safe while only one node reached the bucket](safe-with-bucket-on-one-node.md)
 - [One disk that was emptied twice stopped a group for ever](same-disk-emptied-twice.md)
 - [A scale-down at a low rate was inconclusive](scale-down-at-low-rate-is-inconclusive.md)

@@ -13,7 +13,7 @@ func (m *Mover) GetFailures() health.StorageFailures {
 	failures := health.StorageFailures{
 		UnverifiedBytes: m.unverifiedBytes.Load(), TierAges: [2]time.Duration{m.options.HotAge, m.options.WarmAge},
 		LacksBucketMajority: m.bucket.LacksMajority(), DamagedCopies: m.listDamagedCopies(),
-		LacksObjects: m.bucket.LacksObjects(),
+		LacksObjects: m.bucket.LacksObjects(), IsRestoringObjects: m.objectScrubber.isRestoring.Load(),
 	}
 	if err := m.backupFailure.Load(); err != nil {
 		failures.Backup = (*err).Error()
@@ -21,6 +21,9 @@ func (m *Mover) GetFailures() health.StorageFailures {
 	failures.DamagedObjects, failures.ObjectScrubDelay = m.objectScrubber.getStatus()
 	return failures
 }
+
+// ReportMissingObjects makes the next round of the scrub look up the objects of all local files.
+func (m *Mover) ReportMissingObjects() { m.objectScrubber.isRestoring.Store(true) }
 
 // listDamagedCopies omits the copies that failed their verification because they were obsolete and deleted.
 func (m *Mover) listDamagedCopies() (ids []model.CopyID) {

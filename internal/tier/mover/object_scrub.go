@@ -56,6 +56,8 @@ type objectScrubber struct {
 	*Mover
 	members         []model.NodeID // Those that share the objects.
 	sampledFraction float64        // The probability that a due object is read.
+	// isRestoring is true from a missing object of a local file until a round has found those of all local files.
+	isRestoring atomic.Bool
 
 	mutex    sync.Mutex // Guards the changes of progress, and its reads by other goroutines.
 	progress scrubProgress
@@ -248,16 +250,18 @@ func (s *objectScrubber) restoreMissingObjects(ctx context.Context) error {
 				}
 			}
 			hasMissingObject.Store(true)
+			s.isRestoring.Store(true)
 			if !s.restoreFromFile(ctx, object, objstore.ErrMissing) {
 				s.bucket.QueueObjectVerification(batch[index])
 				return s.store.CheckBucket(ctx)
 			}
 			return nil
 		})
-		if err != nil || !hasMissingObject.Load() {
+		if err != nil || !s.isRestoring.Load() {
 			return err
 		}
 	}
+	s.isRestoring.Store(hasMissingObject.Load())
 	return nil
 }
 

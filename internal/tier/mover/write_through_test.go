@@ -485,6 +485,31 @@ func TestSmallPartsOfADownNodeAreNotMergedFromTheirObjects(t *testing.T) {
 	}
 }
 
+func TestMissingObjectsAreReportedUntilAllAreFound(t *testing.T) {
+	c := newTestCluster(t, longHotAge, repeatNode(2, nodeConfig{roles: hotAndWarm})...)
+	c.createRewrittenParts(2 * lookupSampleCount)
+	c.waitForAllParts("the parts are uploaded", hasFinalCopies)
+	for _, node := range c.nodes {
+		node.stopMover()
+	}
+	node := c.nodes[0]
+	checkRound := func(isRestoringExpected bool) {
+		t.Helper()
+		requireSuccess(t, node.objectScrubber.restoreMissingObjects(t.Context()))
+		if isRestoring := node.GetFailures().IsRestoringObjects; isRestoring != isRestoringExpected {
+			t.Fatalf("is_restoring=%t, expected %t", isRestoring, isRestoringExpected)
+		}
+	}
+	checkRound(false)
+	for _, entry := range c.listLiveParts() {
+		requireSuccess(t, os.Remove(c.getObjectPath(entry)))
+	}
+	checkRound(true)
+	requireSuccess(t, os.Remove(c.getObjectPath(c.listLiveParts()[0])))
+	checkRound(true)
+	checkRound(false)
+}
+
 func TestScrubDoesNotTakeAnObjectThatIsNotVisibleYetForDamaged(t *testing.T) {
 	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(1)
