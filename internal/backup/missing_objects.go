@@ -71,6 +71,28 @@ func (s *Service) checkObjects(
 		model.Time(times.Start), model.Time(times.End), remedy, acceptanceKey)
 }
 
+// checkOwnObjects is checkObjects for this cluster's backup. No acceptance covers a part with a file, whose rows are not
+// lost.
+func (s *Service) checkOwnObjects(ctx context.Context, parts []*catalog.Part) error {
+	limit := s.lookupLimit / backupLookupDivisor
+	partsByHasFiles := map[bool][]*catalog.Part{}
+	for _, entry := range parts {
+		hasFiles := len(entry.ListFiles()) > 0
+		partsByHasFiles[hasFiles] = append(partsByHasFiles[hasFiles], entry)
+	}
+	missing, err := s.listMissingObjects(ctx, sampleObjects(partsByHasFiles[true], limit))
+	if err != nil {
+		return err
+	}
+	if len(missing) > 0 {
+		return model.Errorf(model.CodeUnavailable, "the bucket lacks at least object_count=%d of the backup whose parts "+
+			"have files, such as key=%s; the nodes upload those again, so see `epochstore admin status`, and back up later",
+			len(missing), bucket.GetObjectKey(bucket.GetObjectID(missing[0])))
+	}
+	return s.checkObjects(ctx, s.catalog.State().GetCluster().ID, partsByHasFiles[false], limit,
+		"restore them from a version or a replica of the bucket")
+}
+
 // checkSourceObjects is checkObjects for the newest backup of cluster.
 func (s *Service) checkSourceObjects(ctx context.Context, cluster *source) error {
 	parts := make([]*catalog.Part, len(cluster.parts))

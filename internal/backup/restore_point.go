@@ -119,8 +119,7 @@ func (s *Service) WriteNow(ctx context.Context) (model.Time, error) {
 	if err := s.writeCurrent(ctx, pointRequest{isUrgent: true, requiresPoint: true}); err != nil {
 		return 0, err
 	}
-	err := s.checkObjects(ctx, state.GetCluster().ID, state.ListBackup().Parts, s.lookupLimit/backupLookupDivisor,
-		"restore them from a version or a replica of the bucket")
+	err := s.checkOwnObjects(ctx, state.ListBackup().Parts)
 	return s.GetPointTime(), err
 }
 

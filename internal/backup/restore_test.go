@@ -122,6 +122,26 @@ func TestBackupAndRestoreFailWhileTheBucketLacksAListedObject(t *testing.T) {
 	}
 }
 
+func TestAcceptedLossCoversNoObjectOfAPartWithFiles(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	c := newPointCluster(t, objects, 1)
+	c.lookupLimit = defaultLookupLimit
+	requireSuccess(t, objects.EnsureMarker(t.Context(), fmt.Sprintf(bucket.AcceptLossKeyFormat, 1)))
+	id := c.flushEntry().ID
+	c.uploadPart(c.state.GetPart(id))
+	if _, err := c.WriteNow(t.Context()); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("error=%v while the part has files, expected code=%s", err, model.CodeUnavailable)
+	}
+	coldPart := *c.state.GetPart(id)
+	coldPart.Locations = slices.DeleteFunc(slices.Clone(coldPart.Locations), func(location catalog.Location) bool {
+		return !location.IsObject()
+	})
+	requireSuccess(t, c.checkOwnObjects(t.Context(), []*catalog.Part{&coldPart}))
+	c.putObjects(t, bucket.GetObjectID(&coldPart))
+	_, err := c.WriteNow(t.Context())
+	requireSuccess(t, err)
+}
+
 func TestSecondSuccessorOfARunningClusterDeletesNoObject(t *testing.T) {
 	for _, isRunning := range []bool{true, false} {
 		objects := startReliableObjectStore(t)

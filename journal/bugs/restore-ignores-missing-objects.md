@@ -12,7 +12,9 @@ Reads and resends then got 503. `admin backup` also succeeded on an emptied buck
 **Fix.** Both look up the listed objects, and fail unless `accept-missing-objects` exists. An automatic fallback to the previous backup was rejected, because
 the replication can still deliver the objects.
 
-**Limit.** A restore checks 16,384 entries, half of them the newest, and a backup 256. Neither opens manifest files: 13 months at the full load have some 30 million
+That key then let `admin backup` succeed with none of its objects, while the nodes were uploading them again from their files. It now covers only the parts without files.
+
+**Limit.** A restore checks 16,384 entries, half of them the newest, and a backup 256 with files and 256 without. Neither opens manifest files: 13 months at the full load have some 30 million
 objects, and are left to the scrub.
 
-**Test.** `TestBackupAndRestoreFailWhileTheBucketLacksAListedObject`.
+**Test.** `TestBackupAndRestoreFailWhileTheBucketLacksAListedObject`, and `TestAcceptedLossCoversNoObjectOfAPartWithFiles`, which failed without the second fix.
