@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,10 +17,11 @@ import (
 
 // The first byte of an encoded change. A lower value is a model.Signal, and precedes one group of a progress.Run.
 const (
-	changeDeclaration = model.SignalCount + iota // Precedes a service, a source and a declaration.
-	changeClosure                                // Precedes a progress.Sender and the delivery time.
-	changeSpill                                  // The partition must be built from whole tables.
-	changeTakeover                               // Precedes a source, and a change with origins that its declarations have closed.
+	changeDeclaration  = model.SignalCount + iota // Precedes a service, a source and a declaration.
+	changeClosure                                 // Precedes a progress.Sender and the delivery time.
+	changeSpill                                   // The partition must be built from whole tables.
+	changeTakeover                                // Precedes a source, and a change with origins that its declarations have closed.
+	changePendingTimes                            // Precedes a shard and its pendingTimes.
 )
 
 // declaration is the state of a stream with declared watermarks, for one service of its source.
@@ -40,7 +42,7 @@ func (s source) getDeclaration(stream *shard.Stream) declaration {
 		watermark: stream.Watermark, delivery: stream.Delivery,
 		signal: stream.Key.Signal, lateDelivery: stream.LateDelivery,
 		isAnonymous: stream.IsAnonymous, hasEndFact: stream.EndTime != 0,
-		isClosed: stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed,
+		isClosed: stream.IsClosed, isSuperseded: s.isSuperseded(stream), isDelayed: stream.IsDelayed || stream.IsWatermarkDelayed,
 	}
 	if result.isSuperseded || result.hasEndFact {
 		result.endTime, result.lateTime = s.findEndTime(stream), getLateTime(stream)
@@ -80,6 +82,8 @@ type change struct {
 	origins     progress.Run
 	sender      progress.Sender // Of a closure, like tick.
 	tick        progress.Tick
+	shard       model.ShardID // Of pending.
+	pending     pendingTimes
 }
 
 // readChanges calls visit, which must not retain its argument, for each change of responses until it fails.
@@ -96,6 +100,9 @@ func readChanges(responses [][]byte, visit func(*change) error) error {
 				current.declaration.read(&reader)
 			case changeClosure:
 				current.sender, current.tick = progress.Sender(reader.ReadUvarint()), progress.Tick(reader.ReadUvarint())
+			case changePendingTimes:
+				current.shard = model.ShardID(reader.ReadUvarint())
+				current.pending.read(&reader)
 			case changeTakeover:
 				current.source = reader.ReadBytes()
 				current.readOrigins(reader.ReadUvarint(), &reader)
@@ -140,6 +147,8 @@ type changeLog struct {
 	offsets               []changeOffset
 	updates               []declarationUpdate // Of the entries after the table. A range encodes only the last of each stream.
 	tableBytes            int64               // The size before the first entry.
+	tableStates           []declaration       // At tableIndex, of the streams of all sources.
+	lastPendingTimes      atomic.Pointer[encodedPendingTimes]
 }
 
 // changeOffset is the length of each partition's changes through a log index.
@@ -158,9 +167,10 @@ type declarationUpdate struct {
 
 // declaringSource is a source of which some stream declares watermarks.
 type declaringSource struct {
-	streams    source
-	services   []shard.ServiceProgress    // Of those streams.
-	partitions [shard.PartitionCount]bool // Of those services.
+	streams     source
+	services    []shard.ServiceProgress    // Of those streams.
+	partitions  [shard.PartitionCount]bool // Of those services.
+	stateOffset int                        // Of streams in changeLog.tableStates.
 }
 
 func newChangeLog(tenant string, table *shard.Table) *changeLog {
@@ -187,6 +197,17 @@ func newChangeLog(tenant string, table *shard.Table) *changeLog {
 			if stream := entries[index].stream; stream.IsDeclared == isDeclared {
 				entries[index].source = l.addToSource(stream)
 			}
+		}
+	}
+	l.tableStates = make([]declaration, 0, declaredCount)
+	for _, owner := range l.sources {
+		owner.stateOffset = len(l.tableStates)
+		for _, stream := range owner.streams {
+			var state declaration
+			if stream.IsDeclared {
+				state = owner.streams.getDeclaration(stream)
+			}
+			l.tableStates = append(l.tableStates, state)
 		}
 	}
 	for index := range entries {
@@ -313,17 +334,18 @@ func (s source) appendDeclaration(
 	return state.appendEncoded(wire.AppendBytes(changes, stream.Key.Source))
 }
 
+func (l *changeLog) countUpdatesThrough(index uint64) int {
+	return sort.Search(len(l.updates), func(position int) bool { return l.updates[position].index > index })
+}
+
 // appendUpdates appends to changes the declarations of a partition, for each stream that has a batch in logRange.
 func (l *changeLog) appendUpdates(changes []byte, partition int, logRange model.LogRange) []byte {
-	countThrough := func(index uint64) int {
-		return sort.Search(len(l.updates), func(position int) bool { return l.updates[position].index > index })
-	}
 	type streamID struct {
 		source   *declaringSource
 		position int
 	}
 	isAppended := map[streamID]bool{}
-	for _, update := range slices.Backward(l.updates[countThrough(logRange.After):countThrough(logRange.Through)]) {
+	for _, update := range slices.Backward(l.updates[l.countUpdatesThrough(logRange.After):l.countUpdatesThrough(logRange.Through)]) {
 		if !update.source.partitions[partition] || isAppended[streamID{update.source, update.position}] {
 			continue
 		}
@@ -426,13 +448,13 @@ func (l *changeLog) getChanges(partition int, logRange model.LogRange) []byte {
 	starts, ends := findEnds(logRange.After), findEnds(logRange.Through)
 	changes := slices.Clip(l.changes[partition][starts[partition]:ends[partition]])
 	changes = append(changes, l.changes[factPartition][starts[factPartition]:ends[factPartition]]...)
-	return l.appendUpdates(slices.Clip(changes), partition, logRange)
+	return l.appendPendingTimes(l.appendUpdates(slices.Clip(changes), partition, logRange), logRange.Shard, logRange.Through)
 }
 
 func (l *changeLog) getSizeBytes() int64 {
 	const fixedBytes, bytesPerSource, bytesPerOffset, bytesPerUpdate = 4 << 10, 700, 40, 64
 	sizeBytes := fixedBytes + len(l.sources)*bytesPerSource + cap(l.offsets)*bytesPerOffset +
-		cap(l.updates)*bytesPerUpdate
+		(cap(l.updates)+cap(l.tableStates))*bytesPerUpdate
 	for _, changes := range l.changes {
 		sizeBytes += cap(changes)
 	}

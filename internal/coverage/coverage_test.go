@@ -36,6 +36,8 @@ type sender struct {
 	receivedAt                       int    // If set, the receive time of all batches.
 	gateway                          string // The named source of its spread batches.
 	source                           string // Of its stream, if that is not its host.
+	namespace                        string // In Kubernetes.
+	hold                             int    // From its watermark to the time of its record.
 	isHeartbeat, isLate, isAnonymous bool
 	sharedShardCount                 int // If set, the batches rotate over the shared sources of this many shards.
 }
@@ -44,7 +46,7 @@ func (s sender) getHeader(second int) *shard.Header {
 	receivedAt, isLast := cmp.Or(s.receivedAt, second+s.delay), second+s.interval > s.last
 	header := &shard.Header{
 		Stream:      model.StreamKey{Tenant: "tenant", Source: cmp.Or(s.source, s.host), Session: s.session, Signal: s.signal},
-		ReceiveTime: getTime(receivedAt), Delivery: getTick(receivedAt), Watermark: getTime(second),
+		ReceiveTime: getTime(receivedAt), Delivery: getTick(receivedAt), Watermark: getTime(second - s.hold),
 		IsDeclared: s.isDeclared, IsClosed: s.isClosed && isLast, IsShared: s.sharedShardCount > 0,
 		IsAnonymous: s.isAnonymous, SetsStartTime: true,
 	}
@@ -61,7 +63,7 @@ func (s sender) getHeader(second int) *shard.Header {
 		Service: []byte(service), Instance: []byte(s.host + s.process), HostLength: len(s.host),
 		Progress: progress.New(getTime(second), header.ReceiveTime, header.Delivery),
 	}
-	origin.IsStale = s.isStale && isLast
+	origin.IsStale, origin.Namespace = s.isStale && isLast, progress.HashNamespace([]byte(s.namespace))
 	if s.isLate {
 		origin.LateDelivery = header.Delivery
 	}

@@ -14,15 +14,21 @@ type originEnd struct {
 	time int64 // By which it had ended. It is needed only for a stream with watermarks, or with hasBacklog.
 	// hasBacklog means that the instance was late while it still ran, so that it can have left undelivered records.
 	hasBacklog bool
+	// dueTime, if not zero, is LatenessBound ago. The instance has run after it, so records of its last pause can still arrive.
+	dueTime int64
 }
 
 // applyEnd decides what an end proves about the time since the origin's last progress. After a backlog, that time stays
 // unaccounted until its records arrive. Otherwise it is estimated to have none once quietTime reaches LatenessBound.
 func (s *originStatus) applyEnd(end originEnd, quietTime time.Duration) {
 	s.state, s.endTime = stateEnded, end.time
-	if end.hasBacklog {
+	switch {
+	case end.hasBacklog:
 		s.state = stateUnaccounted
-	} else if quietTime >= LatenessBound {
+	case quietTime < LatenessBound:
+	case end.dueTime != 0:
+		s.coveredTime = max(s.coveredTime, end.dueTime)
+	default:
 		s.markClosed()
 	}
 }
@@ -33,8 +39,8 @@ func (s *originStatus) isLateAt(timeNanos int64) bool {
 
 // getLateTime returns originStatus.lateTime for a stream with declared watermarks. See classifyDeclaration.
 func getLateTime(stream *shard.Stream) int64 {
-	progressTime := stream.Watermark
-	if !stream.IsDelayed && stream.Watermark >= stream.ResumeTime { // Its sender can hold the watermark back.
+	progressTime := max(stream.Watermark, stream.NewestRecordTime) // Its batches arrive in order.
+	if !stream.IsDelayed && !stream.IsWatermarkDelayed && stream.Watermark >= stream.ResumeTime { // Its sender can hold the watermark back.
 		heldTime := stream.Watermark + int64(maxWatermarkAge-shard.MaxTimelyDelay)
 		if stream.Watermark == 0 {
 			heldTime = math.MaxInt64
@@ -45,7 +51,8 @@ func getLateTime(stream *shard.Stream) int64 {
 }
 
 // findEndTime returns the earliest time by which stream is known to have ended: its EndTime, or the start of a later
-// session. The last batch of stream stands for an unknown start. The result is zero after a closing batch.
+// session. The last batch of stream stands for an unknown start. The result is zero after a closing batch, and if
+// stream has run on beside all later sessions.
 func (s source) findEndTime(stream *shard.Stream) int64 {
 	if stream.IsClosed {
 		return stream.EndTime
@@ -56,7 +63,11 @@ func (s source) findEndTime(stream *shard.Stream) int64 {
 		isRestoredSuccessor := other.FirstIndex == stream.FirstIndex && other.Key.Signal == stream.Key.Signal &&
 			other.StartTime > stream.StartTime && !stream.IsAnonymous
 		if other.Supersedes(stream) || isRestoredSuccessor {
-			// Sessions can overlap, so a watermark beyond that start proves nothing about later records.
+			// Both clocks must agree, because a backlog arrives after that start, and a sender's clock can be ahead.
+			if other.StartTime != 0 && stream.ReceiveTime > other.StartTime+int64(shard.MaxTimelyDelay) &&
+				max(stream.Watermark, stream.NewestRecordTime) > other.StartTime+int64(shard.MaxTimelyDelay) {
+				continue
+			}
 			startTime := cmp.Or(other.StartTime, stream.ReceiveTime)
 			for _, service := range other.Services { // It can replay the backlog. A far older record does not show that.
 				if service.FirstTime >= stream.Watermark-int64(LatenessBound) {
@@ -65,6 +76,9 @@ func (s source) findEndTime(stream *shard.Stream) int64 {
 			}
 			endTime = min(endTime, max(startTime, stream.Watermark+int64(shard.MaxTimelyDelay)))
 		}
+	}
+	if endTime == math.MaxInt64 {
+		return 0
 	}
 	return endTime
 }
@@ -103,7 +117,7 @@ func (i *instanceStatus) findEnd() (endTime, ranThrough int64) {
 }
 
 // applyEnd ends the origins of the instance that have no declarations. If any has a backlog, all can have one.
-func (i *instanceStatus) applyEnd(endTime, ranThrough int64) {
+func (i *instanceStatus) applyEnd(c *epochClock, endTime, ranThrough int64) {
 	end := originEnd{time: endTime}
 	for _, status := range i.listOpenOrigins() {
 		// An origin that pauses is idle, and not late, while its host goes on.
@@ -114,7 +128,10 @@ func (i *instanceStatus) applyEnd(endTime, ranThrough int64) {
 	if end.hasBacklog {
 		i.markUnaccounted()
 	}
-	for _, status := range i.statuses {
+	for signal, status := range i.statuses {
+		if end.dueTime = c.Silence[signal].Time - int64(LatenessBound); ranThrough <= end.dueTime {
+			end.dueTime = 0
+		}
 		if status != nil && (status.isOpen() || !end.hasBacklog && !status.isFinal()) {
 			status.applyEnd(end, i.quietTime)
 		}

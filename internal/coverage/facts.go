@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"math"
+	"math/bits"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,12 +17,24 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// nameFacts is the latest facts about one name.
+// nameFacts is the facts about one name.
 type nameFacts struct {
-	times [progress.FactKindCount]int64 // Zero without a fact of that kind.
+	times [progress.FactKindCount]int64 // Of the latest fact of each kind, or zero.
+	// firstTimes has those of the earliest progress.FactEnded and progress.FactRunning, rounded down to a second.
+	firstTimes [progress.FactRunning + 1]int64
 	// detail is the hash of the target that has stated progress.FactUnlisted. For progress.FactScraped, it is the mask of
 	// the seconds with a scrape.
 	detail uint64
+	// missedTime is that of the first scrape that lacked the pod, if scrapes had failed before it. Only getFacts sets it.
+	missedTime int64
+}
+
+// anyNamespace has the facts of all namespaces, for the instances that state none. No progress.HashNamespace equals it.
+const anyNamespace = math.MaxUint32
+
+// getFactKey returns the key in partitionView.facts. Without a namespace, that is nameHash.
+func getFactKey(nameHash uint64, namespace progress.Namespace) uint64 {
+	return nameHash + uint64(namespace)
 }
 
 // addFacts adds the facts of run to a view that no reader has yet.
@@ -29,37 +44,87 @@ func (v *partitionView) addFacts(run progress.Run) {
 		if !isFact {
 			continue
 		}
-		var targetHash uint64
-		if length := len(fact.Name) - progress.TargetHashBytes; fact.Kind == progress.FactUnlisted && length >= 0 {
-			fact.Name, targetHash = fact.Name[:length], binary.LittleEndian.Uint64(fact.Name[length:])
+		var added nameFacts
+		added.times[fact.Kind] = fact.Time
+		switch length := len(fact.Name) - progress.TargetHashBytes; {
+		case int(fact.Kind) < len(added.firstTimes):
+			added.firstTimes[fact.Kind] = origin.GetFirstTime()
+		case fact.Kind == progress.FactUnlisted && length >= 0:
+			fact.Name, added.detail = fact.Name[:length], binary.LittleEndian.Uint64(fact.Name[length:])
+		case fact.Kind == progress.FactScraped && length >= 0:
+			v.joinFacts(binary.LittleEndian.Uint64(fact.Name), &added) // The last scrape of the target.
+			added.detail = origin.GetSecondsOfMinute()
 		}
-		key := xxh3.Hash(fact.Name)
-		previous := v.facts.values[key]
-		facts, order := previous, cmp.Compare(fact.Time, previous.times[fact.Kind])
-		facts.times[fact.Kind] = max(fact.Time, previous.times[fact.Kind])
-		if fact.Kind == progress.FactScraped {
-			facts.detail |= origin.GetSecondsOfMinute()
-		} else if fact.Kind == progress.FactUnlisted && cmp.Or(order, cmp.Compare(targetHash, facts.detail)) > 0 {
-			facts.detail = targetHash
+		nameHash := xxh3.Hash(fact.Name)
+		if fact.Kind == progress.FactRunning && v.facts.values[nameHash].times[fact.Kind] == 0 && fact.Time != 0 {
+			v.addRunningPod(fact.Name)
 		}
-		if facts != previous {
-			v.facts.set(key, facts)
+		v.joinFacts(getFactKey(nameHash, fact.Namespace), &added)
+		if fact.Namespace != 0 {
+			v.joinFacts(getFactKey(nameHash, anyNamespace), &added)
 		}
 	}
 }
 
-// getFactTimes returns the times of the facts about a name. An unlisted pod is observed to have ended if the same scrape has
-// listed others.
-func (v *partitionView) getFactTimes(key uint64) [progress.FactKindCount]int64 {
-	facts := v.facts.values[key]
-	times := facts.times
-	if unlistedTime := times[progress.FactUnlisted]; unlistedTime > times[progress.FactObservedEnded] {
-		scrapes := v.facts.values[xxh3.Hash(progress.FormatScrapeName(facts.detail, unlistedTime))]
-		if scrapes.detail>>(unlistedTime/int64(time.Second)%60)&1 != 0 {
-			times[progress.FactObservedEnded] = unlistedTime
+func (v *partitionView) joinFacts(key uint64, added *nameFacts) {
+	previous := v.facts.values[key]
+	facts := previous
+	if facts.join(added); facts != previous {
+		v.facts.set(key, facts)
+	}
+}
+
+func (f *nameFacts) join(other *nameFacts) {
+	order := cmp.Compare(other.times[progress.FactUnlisted], f.times[progress.FactUnlisted])
+	if other.times[progress.FactScraped] != 0 {
+		f.detail |= other.detail
+	} else if cmp.Or(order, cmp.Compare(other.detail, f.detail)) > 0 {
+		f.detail = other.detail
+	}
+	for kind, timeNanos := range other.times {
+		f.times[kind] = max(f.times[kind], timeNanos)
+	}
+	for kind, timeNanos := range other.firstTimes {
+		f.firstTimes[kind] = min(cmp.Or(f.firstTimes[kind], timeNanos), cmp.Or(timeNanos, f.firstTimes[kind]))
+	}
+}
+
+// getFacts returns the facts about a name for an instance of namespace. An unlisted pod is observed to have ended at the first
+// scrape of its target that has listed only others.
+func (v *partitionView) getFacts(nameHash uint64, namespace progress.Namespace) nameFacts {
+	facts := v.facts.values[nameHash]
+	if namespaced, exists := v.facts.values[getFactKey(nameHash, cmp.Or(namespace, anyNamespace))]; exists {
+		facts.join(&namespaced)
+	}
+	unlistedTime := facts.times[progress.FactUnlisted]
+	if unlistedTime <= facts.times[progress.FactObservedEnded] {
+		return facts
+	}
+	lastScrapeTime, isObservedLater := v.facts.values[facts.detail].times[progress.FactScraped], facts.times[progress.FactObserved] > unlistedTime
+	if isObservedLater {
+		lastScrapeTime = unlistedTime
+	}
+	switch scrapeTime := v.findScrapeTime(facts.detail, unlistedTime, lastScrapeTime); {
+	case scrapeTime == 0:
+	case scrapeTime <= unlistedTime:
+		facts.times[progress.FactObservedEnded] = unlistedTime
+	case scrapeTime+int64(progress.ReorderBound) <= lastScrapeTime: // Until then, the request that lists the pod can follow.
+		facts.times[progress.FactObservedEnded], facts.missedTime = scrapeTime, scrapeTime
+	}
+	return facts
+}
+
+// findScrapeTime returns the first second from that of startTime in which a target has listed pods, or zero. It searches
+// through the minute of endTime.
+func (v *partitionView) findScrapeTime(targetHash uint64, startTime, endTime int64) int64 {
+	const second, minute = int64(time.Second), int64(time.Minute)
+	for from := model.FloorTime(startTime, second); from <= endTime; from = model.FloorTime(from, minute) + minute {
+		scrapes := v.facts.values[xxh3.Hash(progress.FormatScrapeName(targetHash, from))]
+		if seconds := scrapes.detail >> (from % minute / second); seconds != 0 {
+			return from + int64(bits.TrailingZeros64(seconds))*second
 		}
 	}
-	return times
+	return 0
 }
 
 // applyLaterFacts returns d without the end that a fact has stated, if source has run again since. A later fact can end it anew.
@@ -86,7 +151,10 @@ func (v *partitionView) findTargetEnd(member *instanceStatus) int64 {
 
 // instanceFacts is what the facts about all names of an instance state. Its times are Unix nanoseconds, or zero.
 type instanceFacts struct {
-	endTime       int64 // The latest time by which it had ended.
+	endTime int64 // The latest time by which it had ended.
+	// endKey is the hash of the name that has endTime. firstEndTime is the earliest stated end of that name, or zero.
+	endKey        uint64
+	firstEndTime  int64
 	targetEndTime int64 // See findTargetEnd. It ends the series, whether or not the instance runs on.
 	// ranThrough is the time until which it can have run: endTime if that is stated, or else the last observation before it.
 	ranThrough int64
@@ -158,11 +226,14 @@ func (v *partitionView) attachFacts(members []instanceStatus) {
 		}
 		facts, runningKey := &member.facts, uint64(0)
 		facts.targetEndTime = v.findTargetEnd(member)
+		namespace := member.getNamespace()
 		for key := range member.listNameHashes() {
-			times := v.getFactTimes(key)
+			named := v.getFacts(key, namespace)
+			times := &named.times
 			endTime, observedTime := max(times[progress.FactEnded], times[progress.FactObservedEnded]), times[progress.FactObserved]
 			if endTime > facts.endTime {
-				facts.endTime, facts.ranThrough = endTime, times[progress.FactEnded]
+				facts.endTime, facts.ranThrough = endTime, max(times[progress.FactEnded], named.missedTime)
+				facts.endKey, facts.firstEndTime = key, named.firstTimes[progress.FactEnded]
 				if observedTime <= endTime {
 					facts.ranThrough = max(facts.ranThrough, observedTime)
 				}
@@ -172,7 +243,7 @@ func (v *partitionView) attachFacts(members []instanceStatus) {
 				runningTime++
 			}
 			if runningTime > max(endTime, facts.runningTime) {
-				facts.runningTime, facts.isStatedRunning, runningKey = runningTime, times[progress.FactRunning] > endTime, key
+				facts.runningTime, facts.isStatedRunning, runningKey = runningTime, times[progress.FactRunning] > endTime, getFactKey(key, namespace)
 			}
 		}
 		if facts.runningTime == 0 {
@@ -183,5 +254,50 @@ func (v *partitionView) attachFacts(members []instanceStatus) {
 		}
 		facts.group = groups[runningKey]
 		facts.group.addActivity(&member.activity)
+	}
+	applyEarlierEnds(members)
+}
+
+func (i *instance) getNamespace() (namespace progress.Namespace) {
+	for signal := range i.origins {
+		namespace = max(namespace, i.origins[signal].Namespace)
+	}
+	return namespace
+}
+
+// getFirstTime returns the time of the oldest record of the origins without declarations.
+func (i *instance) getFirstTime() int64 {
+	firstTime := int64(math.MaxInt64)
+	for signal := range i.origins {
+		if origin := &i.origins[signal]; !origin.IsZero() {
+			firstTime = min(firstTime, origin.GetFirstTime())
+		}
+	}
+	return firstTime
+}
+
+// applyEarlierEnds ends each instance whose name has been stated to end several times, and has passed to a later instance. Only
+// the first and the last of those facts are stored, so the first record of the successor stands for any other.
+func applyEarlierEnds(members []instanceStatus) {
+	firstTimes := map[uint64][]int64{}
+	for index := range members {
+		if facts := &members[index].facts; facts.firstEndTime != 0 && facts.endTime-facts.firstEndTime > int64(time.Second) {
+			firstTimes[facts.endKey] = append(firstTimes[facts.endKey], members[index].getFirstTime())
+		}
+	}
+	for _, times := range firstTimes {
+		slices.Sort(times)
+	}
+	for index := range members {
+		member := &members[index]
+		facts, times := &member.facts, firstTimes[member.facts.endKey]
+		next, _ := slices.BinarySearch(times, max(member.newestTime+1, facts.firstEndTime))
+		if next == len(times) || times[next] >= facts.endTime {
+			continue
+		}
+		if facts.endTime = times[next]; member.newestTime <= facts.firstEndTime+int64(shard.MaxTimelyDelay) {
+			facts.endTime = facts.firstEndTime
+		}
+		facts.ranThrough, facts.runningTime = min(facts.ranThrough, facts.endTime), 0
 	}
 }

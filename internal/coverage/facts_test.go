@@ -119,11 +119,24 @@ func TestFirstRecordsOfASignalCanBeLate(t *testing.T) {
 func TestRecordsOfAnEndedInstanceCanStillBeQueued(t *testing.T) {
 	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, 1990)})
 	cluster.insertFacts(newFact("a", progress.FactEnded, 1995))
-	for _, step := range []completenessCase{{sealedAt: 2100, expected: "logs:not_yet_due@1990"}, {sealedAt: 2110, expected: "logs:covered"}} {
+	for _, step := range []completenessCase{{sealedAt: 2110, expected: "logs:not_yet_due@1990"}, {sealedAt: 2115, expected: "logs:covered"}} {
 		coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(step.sealedAt)), "ledger")
 		if actual := formatCoverage(coverages); actual != step.expected {
 			t.Errorf("sealed_at=%d has coverage %q, expected %q", step.sealedAt, actual, step.expected)
 		}
+	}
+}
+
+func TestLastPauseOfAnEndedInstanceKeepsTheLatenessBound(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, 1920).withInterval(60)})
+	cluster.insertFacts(newFact("a", progress.FactEnded, 1985))
+	cluster.sealEpoch(getTime(2060))
+	if actual := cluster.readCoverage(model.Logs, 1900, 1985); isCovered(actual) {
+		t.Errorf("coverage=%s, but a record of second 1980 can still arrive", actual)
+	}
+	cluster.sealEpoch(getTime(2400))
+	if actual := cluster.readCoverage(model.Logs, 2100, 2200); actual != "estimated" {
+		t.Errorf("coverage=%s after the last origin without watermarks, expected estimated", actual)
 	}
 }
 

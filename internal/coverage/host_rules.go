@@ -164,7 +164,7 @@ func (c *epochClock) applyHost(member *instanceStatus) {
 		c.Silence[signal].advanceIdleOrigin(member, signal, status)
 	}
 	if endTime, ranThrough := member.findEnd(); endTime != 0 {
-		member.applyEnd(endTime, ranThrough)
+		member.applyEnd(c, endTime, ranThrough)
 	} else {
 		c.classifyOverdueOrigins(member)
 	}

@@ -21,7 +21,7 @@ const (
 	// bytesPerInstance is the memory of an instance with three origins.
 	bytesPerInstance = 500
 	// bytesPerFactName is the memory of an entry of partitionView.facts.
-	bytesPerFactName = 80
+	bytesPerFactName = 128
 	// minChangeBytes is the least that the changes have for an instance.
 	minChangeBytes = 8
 	// partitionCacheDivisor gives the share of Options.CacheBytes that the views have.
@@ -50,19 +50,22 @@ type partitionKey struct {
 // partitionView is the join of what all shards have about the services of one partition. It is immutable, and shares
 // what has not changed with the view from which it was derived.
 type partitionView struct {
-	epoch    model.EpochNumber
-	cuts     []uint64
-	clock    epochClock
-	services []serviceView
-	indexes  sharedMap[string, int] // Into services, by name.
-	closures sharedMap[progress.Sender, progress.Tick]
-	facts    sharedMap[uint64, nameFacts] // Of the whole tenant, by the hash of a name.
+	epoch          model.EpochNumber
+	cuts           []uint64
+	clock          epochClock
+	services       []serviceView
+	indexes        sharedMap[string, int] // Into services, by name.
+	closures       sharedMap[progress.Sender, progress.Tick]
+	facts          sharedMap[uint64, nameFacts] // Of the whole tenant, by getFactKey.
+	runningPods    sharedMap[string, *podList]  // By workload.
+	pendingByShard sharedMap[model.ShardID, pendingTimes]
 
 	entryCount int // Of its services and instances.
 	// step is nil if the view has all services of the partition.
 	step *partitionStep
 
-	signals cache.Lazy[*signalIndex]
+	signals       cache.Lazy[*signalIndex]
+	pendingLimits cache.Lazy[*[model.SignalCount]pendingLimit]
 }
 
 type serviceView struct {
@@ -159,6 +162,8 @@ func (v *partitionView) applyChanges(responses [][]byte, maxEntryCount int) erro
 		switch {
 		case current.kind == changeClosure:
 			v.closures.set(current.sender, max(current.tick, v.closures.values[current.sender]))
+		case current.kind == changePendingTimes:
+			v.pendingByShard.set(current.shard, current.pending)
 		case len(current.service) == 0:
 			v.addFacts(current.origins)
 		case v.step != nil && !v.step.services[string(current.service)]:
@@ -296,7 +301,8 @@ func (s *Service) derivePartition(
 	view := newPartitionView(epoch)
 	view.services, view.entryCount = make([]serviceView, len(previous.services)), previous.entryCount
 	view.indexes.values, view.closures.values = previous.indexes.values, previous.closures.values
-	view.facts.values = previous.facts.values
+	view.facts.values, view.pendingByShard.values = previous.facts.values, previous.pendingByShard.values
+	view.runningPods.values = previous.runningPods.values
 	for index := range view.services {
 		service, sharedView := &view.services[index], &previous.services[index]
 		service.name, service.instances, service.indexes.values = sharedView.name, sharedView.instances,

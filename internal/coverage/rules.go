@@ -41,7 +41,7 @@ func (c *epochClock) classifyDeclaration(d *declaration) originStatus {
 	case d.isClosed: // An operator has accepted that its last records can be missing.
 		status.applyEnd(originEnd{time: d.endTime}, LatenessBound)
 	case d.endTime != 0 && (!status.isDelivering || !d.isSuperseded && !status.isLateAt(d.endTime)):
-		status.applyEnd(originEnd{d.endTime, status.isLateAt(d.endTime)}, c.Silence[d.signal].Tick.Sub(d.delivery))
+		status.applyEnd(originEnd{time: d.endTime, hasBacklog: status.isLateAt(d.endTime)}, c.Silence[d.signal].Tick.Sub(d.delivery))
 	case age <= shard.MaxTimelyDelay:
 	case !status.isDelivering:
 		status.markOverdue(stateLagging, shard.MaxTimelyDelay)

@@ -6,6 +6,7 @@
 //     the seal and of the shards' last reports.
 //   - A service is classified on one node, from the join of what all shards have about it.
 //   - The state of an origin follows from its own instance and host, and only a fact ends it.
+//   - A stream with watermarks can carry any service next, so its pendingTimes limit all services.
 //   - Only a closing batch proves that no record is outstanding. Every other end passes through originStatus.applyEnd.
 package coverage
 

@@ -65,6 +65,7 @@ func (s *serviceStatus) release() {
 func (v *partitionView) classifyService(service *serviceView, visit func(model.Signal, []originStatus)) {
 	result := v.classifyInstances(&v.clock, service)
 	v.markOverdueOrigins(service, result.instances)
+	v.awaitRunningPods(service, result)
 	for index := range result.instances {
 		v.clock.awaitUnsentSignals(&result.instances[index], result)
 	}
@@ -134,6 +135,9 @@ func (v *partitionView) classifyDeclarations(c *epochClock, member *instanceStat
 		// Without X-Source-Id, another session of the host can be a restart of this process, or run beside it.
 		if current.isAnonymous && status.isOverdue && len(deliveringSessions) > 0 &&
 			!slices.Contains(deliveringSessions, current.sessionHash) {
+			status.state = stateUnaccounted
+		}
+		if current.isSuperseded && current.endTime == 0 && status.isOverdue { // It has run beside its successors.
 			status.state = stateUnaccounted
 		}
 		if status.state == stateUnaccounted {

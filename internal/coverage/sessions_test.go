@@ -63,7 +63,21 @@ func TestLateBatchOfAFormerSessionHidesNoStall(t *testing.T) {
 	former := newDeclaring("a", model.Logs, 1790, 1790).with(func(s *sender) { s.isClosed = true })
 	checkCompleteness(t, []completenessCase{
 		{"it arrives late", []sender{stalled, former.withReceiveTime(1890)}, 2100, "logs:lagging@1900 lagging(a@1900)"},
-		{"a successor overlaps", []sender{stalled, newDeclaring("a", model.Logs, 1850, endOfTests)}, 2100, "logs:covered"},
+		{"a successor overlaps briefly", []sender{stalled, newDeclaring("a", model.Logs, 1885, endOfTests)}, 2100, "logs:covered"},
+	})
+}
+
+func TestSessionThatRunsBesideItsSuccessorDoesNotEndWithIt(t *testing.T) {
+	newSession := func(session string, first, last int) sender {
+		return newDeclaring("a", model.Logs, first, last).with(func(s *sender) { s.session = session })
+	}
+	earlier, successor := newSession("1", 0, 1900), newSession("2", 1860, endOfTests)
+	checkCompleteness(t, []completenessCase{
+		{"it stalls", []sender{earlier, successor}, 2200, "logs:unaccounted@1900 unaccounted(a@1900)"},
+		{"it delivers its backlog", []sender{earlier, newSession("1", 1910, 2050).withReceiveTime(2150), successor}, 2200, "logs:covered"},
+		{"it closes", []sender{earlier.with(func(s *sender) { s.isClosed = true }), successor}, 2200, "logs:covered"},
+		{"only its backlog follows that start", []sender{newSession("1", 0, 1850).withDelay(50), successor}, 2200, "logs:covered"},
+		{"a third session follows both", []sender{earlier, newSession("2", 1860, 1900), newSession("3", 1910, endOfTests)}, 2200, "logs:covered"},
 	})
 }
 

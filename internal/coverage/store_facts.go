@@ -30,9 +30,8 @@ func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progres
 	for _, fact := range facts {
 		builder.AddFact(fact, tick)
 	}
-	shardCount := state.GetInitialShardCount()
 	commands := []shard.Command{{Transfers: []shard.Transfer{{Tenant: tenant, Signal: model.Metrics, Origins: builder.Finish()}}}}
-	positions := []model.LogPosition{{Shard: shard.LocatePartition(tenant, shard.GetPartition(""), shardCount)}}
+	positions := []model.LogPosition{{Shard: shard.LocateFacts(tenant, state.GetInitialShardCount())}}
 	for name, endTime := range endTimes { // An open stream stays in its table for longer than a fact.
 		command := shard.Command{Tenant: tenant, RetiredSource: name, RetiredDelivery: tick}
 		if state.GetClusterVersion() >= model.Version060 {

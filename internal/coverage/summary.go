@@ -22,7 +22,8 @@ type signalSummary struct {
 	measurableTime             int64 // See Coverage.MeasurableThrough.
 	// estimatedTimes has the times at which an origin can have a record that no watermark excludes.
 	estimatedTimes model.TimeRange
-	clockLead      time.Duration // The highest of its origins.
+	pendingRanges  []model.TimeRange // See pendingLimit.estimatedRanges. All services share it.
+	clockLead      time.Duration     // The highest of its origins.
 	timelyCount    int
 	// isServiceDelivering means that any signal of the service has a current origin.
 	isServiceDelivering bool
@@ -40,6 +41,8 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 		v.classifyService(service, func(signal model.Signal, statuses []originStatus) {
 			summary := v.clock.summarizeSignal(signal, statuses, isDetailed)
 			summary.service, summary.assumptions.HasForgottenOrigins = service.name, service.forgottenSignals.contains(signal)
+			limit := &v.pendingLimits.Get(v.computePendingLimits)[signal]
+			summary.coveredTime, summary.pendingRanges = min(summary.coveredTime, limit.coveredTime), limit.estimatedRanges
 			summaries = append(summaries, summary)
 		})
 		isDelivering := slices.ContainsFunc(summaries, func(summary signalSummary) bool { return summary.timelyCount > 0 })
@@ -74,6 +77,9 @@ func (c *epochClock) summarizeSignal(signal model.Signal, statuses []originStatu
 		}
 		summary.coveredTime = min(summary.coveredTime, status.coveredTime)
 		summary.deliveredTime = min(summary.deliveredTime, status.getDeliveredTime())
+	}
+	if !slices.ContainsFunc(statuses, func(status originStatus) bool { return status.isDeclared }) {
+		summary.estimatedTimes = model.AllTime // Also after the end of its last origin, no watermark has covered the time.
 	}
 	if signal != model.Metrics { // An older record of a current origin only precedes a pause.
 		summary.measurableTime = max(summary.measurableTime, now.Time-int64(maxPipelineDelay))
@@ -122,7 +128,7 @@ func (s *signalSummary) addAssumptions(status *originStatus, now clock) {
 	switch {
 	case status.isDeclared && !status.hasLateRecords:
 	case status.isFinal():
-		s.estimatedTimes = s.estimatedTimes.Union(model.TimeRange{Start: math.MinInt64, End: status.newestTime})
+		s.estimatedTimes = s.estimatedTimes.Union(model.TimeRange{Start: math.MinInt64, End: max(status.newestTime, status.endTime+1)})
 	default:
 		s.estimatedTimes = model.AllTime
 		assumptions.HasNodeOutage = assumptions.HasNodeOutage || now.HasNodeOutage && !status.isDeclared
@@ -135,7 +141,7 @@ type signalIndex struct {
 	timely  []*signalSummary // By ascending coveredTime.
 	// stalledTraces is the part of overdue that ListStalledTraces returns.
 	stalledTraces []*signalSummary
-	estimated     []*signalSummary // Those of timely with estimatedTimes, by descending end.
+	estimated     []*signalSummary // Those of timely with estimatedTimes or pendingRanges, by descending end.
 }
 
 func (s *signalSummary) isStalled() bool {
@@ -183,7 +189,7 @@ func (v *partitionView) buildSignalIndex() *signalIndex {
 		}
 	}
 	result.estimated = slices.DeleteFunc(slices.Clone(result.timely), func(summary *signalSummary) bool {
-		return summary.estimatedTimes.IsEmpty()
+		return summary.estimatedTimes.IsEmpty() && len(summary.pendingRanges) == 0
 	})
 	slices.SortStableFunc(result.estimated, func(a, b *signalSummary) int {
 		return cmp.Compare(b.estimatedTimes.End, a.estimatedTimes.End)

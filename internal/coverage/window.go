@@ -119,7 +119,7 @@ func (x *signalIndex) visitIncomplete(parameters checkParameters, visit func(sum
 }
 
 func (s *signalSummary) isEstimated(window model.TimeRange) bool {
-	return s.estimatedTimes.Overlaps(window) || s.assumptions.HasForgottenOrigins
+	return s.estimatedTimes.Overlaps(window) || s.assumptions.HasForgottenOrigins || slices.ContainsFunc(s.pendingRanges, window.Overlaps)
 }
 
 // checkWindow sets the coverage of window to the minimum over the origins.

@@ -34,6 +34,8 @@ type Delivery struct {
 	IsRemoteWrite bool
 	// CollectsFacts adds the facts that kube-state-metrics states. It needs metrics, and model.Version050.
 	CollectsFacts bool
+	// HasNamespaces sets Progress.Namespace and Fact.Namespace. It needs model.Version060.
+	HasNamespaces bool
 }
 
 // Collect returns the progress of each origin of one batch.
@@ -41,6 +43,7 @@ func Collect(records *block.Records, delivery Delivery) Run {
 	b := NewBuilder()
 	var current *Progress
 	var currentOrigin []byte
+	var namespace Namespace
 	// Redundant Prometheus servers share their origins, so that any of them can cover a window.
 	replicaDelivery, currentDelivery := delivery, &delivery
 	replicaDelivery.Instance, replicaDelivery.IsScraped = replicaInstance, false
@@ -62,7 +65,7 @@ func Collect(records *block.Records, delivery Delivery) Run {
 		// The race detector makes bytes.Equal read all of two slices of the same memory.
 		if rowsDelivery != currentDelivery ||
 			!isSameMemory(rows.Origin, currentOrigin) && !bytes.Equal(rows.Origin, currentOrigin) {
-			current = b.findResource(rows.Origin, rowsDelivery)
+			current, namespace = b.findResource(rows.Origin, rowsDelivery)
 		}
 		currentOrigin, currentDelivery = rows.Origin, rowsDelivery
 		if isUp && isStale && delivery.CollectsFacts {
@@ -80,6 +83,7 @@ func Collect(records *block.Records, delivery Delivery) Run {
 				current.IsStale, current.IsClosed, current.Sender = isStale, delivery.IsClosed, delivery.Sender
 				current.hasOnlySeriesMarkers = isSeriesMarker
 			}
+			current.Namespace = max(current.Namespace, namespace)
 			if isLate {
 				current.LateDelivery = delivery.Tick
 			}
@@ -119,8 +123,12 @@ func newTargetEnd(origin []byte, markerTime int64, delivery *Delivery) Fact {
 }
 
 // findResource is findProgress for an encoded block.Origin.
-func (b *Builder) findResource(origin []byte, delivery *Delivery) *Progress {
+func (b *Builder) findResource(origin []byte, delivery *Delivery) (_ *Progress, namespace Namespace) {
 	storedIdentity, identity := block.GetOriginIdentity(origin), block.ParseIdentity(block.GetOriginResource(origin))
+	// The series that describe another host have the resource of their exporter.
+	if delivery.HasNamespaces && bytes.Equal(identity.Host, storedIdentity.Host) {
+		namespace = HashNamespace(identity.KubernetesNamespace)
+	}
 	identity.Service, identity.Host = nil, storedIdentity.Host
 	b.instance = identity.AppendProcess(b.instance[:0])
 	if len(storedIdentity.Host) == 0 {
@@ -131,5 +139,5 @@ func (b *Builder) findResource(origin []byte, delivery *Delivery) *Progress {
 	if len(b.instance) > maxInstanceBytes {
 		b.instance = fmt.Appendf(b.instance[:maxInstanceBytes-17], "~%016x", xxh3.Hash(b.instance))
 	}
-	return b.findProgress(storedIdentity.Service, b.instance, min(len(storedIdentity.Host), len(b.instance)))
+	return b.findProgress(storedIdentity.Service, b.instance, min(len(storedIdentity.Host), len(b.instance))), namespace
 }

@@ -2,16 +2,59 @@ package progress
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/prompb"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
+
+func TestNamespacesOfFactsAndOrigins(t *testing.T) {
+	const resource = `"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "kube-state-metrics"}},
+		{"key": "k8s.pod.name", "value": {"stringValue": "exporter"}},
+		{"key": "service.namespace", "value": {"stringValue": "platform"}},
+		{"key": "k8s.namespace.name", "value": {"stringValue": "monitoring"}}]}`
+	body := fmt.Sprintf(`{"resourceMetrics": [{%s, "scopeMetrics": [{"metrics": [
+		{"name": "up", "gauge": {"dataPoints": [{"timeUnixNano": "%[2]d", "asDouble": 1}]}},
+		{"name": "kube_pod_status_phase", "gauge": {"dataPoints": [{"timeUnixNano": "%[2]d", "asDouble": 1, "attributes": [
+			{"key": "exported_namespace", "value": {"stringValue": "shop"}}, {"key": "namespace", "value": {"stringValue": "monitoring"}},
+			{"key": "phase", "value": {"stringValue": "Running"}}, {"key": "pod", "value": {"stringValue": "ledger-0"}}]}]}}]}]}]}`,
+		resource, int64(testStartTime))
+	metrics, err := new(pmetric.JSONUnmarshaler).UnmarshalMetrics([]byte(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	payload, err := new(pmetric.ProtoMarshaler).MarshalMetrics(metrics)
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch, err := otlp.Decode(payload, otlp.Options{Signal: model.Metrics})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for hasNamespaces, expected := range map[bool]map[string]Namespace{
+		false: {"kube-state-metrics": 0, "ledger": 0, "ledger-0": 0},
+		true:  {"kube-state-metrics": HashNamespace([]byte("monitoring")), "ledger": 0, "ledger-0": HashNamespace([]byte("shop"))},
+	} {
+		actual := map[string]Namespace{}
+		for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime, CollectsFacts: true, HasNamespaces: hasNamespaces}).Origins() {
+			if fact, isFact := origin.GetFact(); !isFact {
+				actual[string(origin.Service)] = origin.Namespace
+			} else if fact.Kind == FactObserved {
+				actual[string(fact.Name)] = fact.Namespace
+			}
+		}
+		if !maps.Equal(actual, expected) {
+			t.Errorf("has_namespaces=%t gives namespaces=%v, expected %v", hasNamespaces, actual, expected)
+		}
+	}
+}
 
 func TestKubeStateMetricsStateFacts(t *testing.T) {
 	newSample := func(name string, value float64, labels ...string) prompb.TimeSeries {

@@ -54,9 +54,10 @@ type Progress struct {
 	earlierSeconds [periodCount]uint32
 	// LateDelivery is the last delivery with a record that was older than MaxRecordDelay, or zero.
 	LateDelivery Tick
-	up           upRecord // The newest. Zero without Delivery.IsRemoteWrite.
-	IsStale      bool     // Every record at NewestTime is a staleness marker. See HasTargetEnded.
-	IsClosed     bool     // The sender or an operator has stated that no record follows NewestTime.
+	up           upRecord  // The newest. Zero without Delivery.IsRemoteWrite.
+	Namespace    Namespace // The highest of its resources.
+	IsStale      bool      // Every record at NewestTime is a staleness marker. See HasTargetEnded.
+	IsClosed     bool      // The sender or an operator has stated that no record follows NewestTime.
 	// IsTakenOver means that a sender of the record at NewestTime has since begun to declare watermarks. A Run does not
 	// store it.
 	IsTakenOver bool
@@ -143,6 +144,7 @@ func (p *Progress) Join(other *Progress) {
 		FirstDelivery:      min(p.FirstDelivery, other.FirstDelivery),
 		LastDelivery:       max(p.LastDelivery, other.LastDelivery),
 		LateDelivery:       max(p.LateDelivery, other.LateDelivery),
+		Namespace:          max(p.Namespace, other.Namespace),
 		up:                 max(p.up, other.up),
 		firstSecond:        min(p.firstSecond, other.firstSecond),
 		firstReceiveSecond: min(p.firstReceiveSecond, other.firstReceiveSecond),

@@ -39,6 +39,7 @@ const (
 	flagUp
 	_                // Release 0.4.0 marked the scrapes that arrived by OTLP.
 	flagSenderFilter // Only release 0.4.0 wrote it.
+	flagNamespace    // From cluster version 6.
 )
 
 // With flagSeries, an origin has two sketches of sets of series, of which only these values still have a meaning.
@@ -107,6 +108,9 @@ func (o *Origin) read(reader *wire.Reader, baseTime int64, baseTick Tick) {
 	if flags&flagSenderFilter != 0 && o.Sender == 0 {
 		reader.ReadUvarint()
 	}
+	if flags&flagNamespace != 0 {
+		o.Namespace = Namespace(reader.ReadUvarint())
+	}
 	if flags&flagDeliveries == 0 {
 		return
 	}
@@ -142,6 +146,9 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 	if o.up != 0 {
 		flags |= flagUp
 	}
+	if o.Namespace != 0 {
+		flags |= flagNamespace
+	}
 	newestSecond := toSecond(o.NewestTime)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, o.Instance), flags)
 	if flags&flagSender != 0 {
@@ -159,6 +166,9 @@ func (o *Origin) appendEncoded(buffer []byte, baseTime int64, baseTick Tick, pre
 	}
 	if flags&flagUp != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(newUpRecord(o.NewestTime, false)-o.up))
+	}
+	if flags&flagNamespace != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(o.Namespace))
 	}
 	if flags&flagDeliveries == 0 {
 		return buffer

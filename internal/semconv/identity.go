@@ -45,15 +45,16 @@ var PlacementKeys = []string{
 
 // Identity tells which process a resource describes. Only Service is never empty.
 type Identity struct {
-	Service     []byte // service.name, or the Kubernetes workload, or UnknownService.
-	Version     []byte // service.version, or the container image's tag.
-	Host        []byte
-	Namespace   []byte // service.namespace, or the Kubernetes namespace.
-	Environment []byte
-	InstanceID  []byte
-	Pod         []byte
-	Container   []byte
-	ProcessID   []byte
+	Service             []byte // service.name, or the Kubernetes workload, or UnknownService.
+	Version             []byte // service.version, or the container image's tag.
+	Host                []byte
+	Namespace           []byte // service.namespace, or the Kubernetes namespace.
+	Environment         []byte
+	InstanceID          []byte
+	Pod                 []byte
+	Container           []byte
+	ProcessID           []byte
+	KubernetesNamespace []byte
 }
 
 // AppendProcess appends text that differs between any two processes whose resources tell them apart. Forked workers
@@ -141,15 +142,16 @@ func (r *Resource) GetIdentity() Identity {
 			GetPodWorkload(r.pod), r.container, service, unknownService)
 	}
 	return Identity{
-		Service:     service,
-		Version:     selectFirst(r.version, r.versionLabel, r.imageTag),
-		Host:        selectFirst(r.hostName, r.hostID, r.pod, r.instanceID, r.containerID, r.functionInstance, r.node),
-		Namespace:   selectFirst(r.namespace, r.kubernetesNamespace),
-		Environment: selectFirst(r.environment, r.oldEnvironment),
-		InstanceID:  r.instanceID,
-		Pod:         r.pod,
-		Container:   selectFirst(r.container, r.containerID, r.functionInstance),
-		ProcessID:   r.processID,
+		Service:             service,
+		Version:             selectFirst(r.version, r.versionLabel, r.imageTag),
+		Host:                selectFirst(r.hostName, r.hostID, r.pod, r.instanceID, r.containerID, r.functionInstance, r.node),
+		Namespace:           selectFirst(r.namespace, r.kubernetesNamespace),
+		Environment:         selectFirst(r.environment, r.oldEnvironment),
+		InstanceID:          r.instanceID,
+		Pod:                 r.pod,
+		Container:           selectFirst(r.container, r.containerID, r.functionInstance),
+		ProcessID:           r.processID,
+		KubernetesNamespace: r.kubernetesNamespace,
 	}
 }
 

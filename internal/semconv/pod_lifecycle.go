@@ -25,9 +25,10 @@ func DescribesPodState(name []byte) bool {
 
 // PodLabels collects the labels of a series for which DescribesPodState is true. The zero value is empty.
 type PodLabels struct {
-	subject   Subject
-	phase     []byte
-	Container []byte
+	subject                      Subject
+	phase                        []byte
+	Container                    []byte
+	namespace, exportedNamespace []byte
 }
 
 // AddLabel records one label of the series. Labels must ascend by key.
@@ -37,6 +38,10 @@ func (l *PodLabels) AddLabel(key, value []byte) {
 		l.phase = value
 	case "container", "exported_container": // Without honor_labels, container is the exporter's own.
 		l.Container = value
+	case "namespace":
+		l.namespace = value
+	case "exported_namespace":
+		l.exportedNamespace = value
 	default:
 		l.subject.AddLabel(key, value)
 	}
@@ -44,6 +49,9 @@ func (l *PodLabels) AddLabel(key, value []byte) {
 
 // GetPod returns the name of the pod.
 func (l *PodLabels) GetPod() []byte { return selectFirst(l.subject.exportedPod, l.subject.pod) }
+
+// GetNamespace returns the namespace of the pod, or nil.
+func (l *PodLabels) GetNamespace() []byte { return selectFirst(l.exportedNamespace, l.namespace) }
 
 // GetState interprets a point of the series. isStale means that it is a staleness marker.
 func (l *PodLabels) GetState(name []byte, value float64, isStale bool) PodState {

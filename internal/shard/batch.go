@@ -246,6 +246,7 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 		FaultDuration: b.faultDuration,
 		IsRemoteWrite: isRemoteWrite,
 		CollectsFacts: b.canHaveFacts && header.Stream.Signal == model.Metrics,
+		HasNamespaces: b.canSetNumbering,
 	}
 	if IsSharedSource(header.Stream.Source) {
 		delivery.Instance, _, _ = strings.Cut(header.Stream.Session, model.SharedSourcePrefix) // See GetSpreadSession.

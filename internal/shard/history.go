@@ -159,7 +159,7 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 	hasLifetime := stream.StartTime != 0 || stream.EndTime != 0
 	buffer = wire.AppendFlags(buffer, stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed,
 		stream.LateDelivery != 0, stream.IsAnonymous, false, len(stream.skippedSequences) > 0, hasLifetime,
-		stream.IsNumbered, stream.IsHeaderless)
+		stream.IsNumbered, stream.IsHeaderless, stream.IsWatermarkDelayed)
 	buffer = wire.AppendUvarints(buffer,
 		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery),
 		uint64(stream.ClosedDelivery))
@@ -188,7 +188,7 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 	var hasLateDelivery, hasFirstHosts, hasSkippedSequences, hasLifetime bool
 	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed, &hasLateDelivery,
 		&stream.IsAnonymous, &hasFirstHosts, &hasSkippedSequences, &hasLifetime,
-		&stream.IsNumbered, &stream.IsHeaderless)
+		&stream.IsNumbered, &stream.IsHeaderless, &stream.IsWatermarkDelayed)
 	stream.FirstIndex, stream.Sequence = reader.ReadUvarint(), reader.ReadUvarint()
 	stream.LateCount = reader.ReadUvarint()
 	if version < historyFormatVersion {

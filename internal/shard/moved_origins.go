@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -84,10 +85,19 @@ func (m *Manager) fetchNewerOrigins(ctx context.Context, origins, result originT
 	if len(origins) == 0 {
 		return nil
 	}
+	requests := map[model.ShardID]originTimes{}
+	for _, entry := range m.options.Catalog.State().ListShards() {
+		requests[entry.ID] = origins
+	}
+	return m.requestNewerOrigins(ctx, requests, result)
+}
+
+// requestNewerOrigins is fetchNewerOrigins with separate origins for each of some shards.
+func (m *Manager) requestNewerOrigins(ctx context.Context, requests map[model.ShardID]originTimes, result originTimes) error {
 	var mutex sync.Mutex
-	shards := m.options.Catalog.State().ListShards()
+	shards := slices.Sorted(maps.Keys(requests))
 	return admission.ForEach(ctx, len(shards), newerOriginsConcurrency, func(ctx context.Context, index int) error {
-		request := newerOriginsRequest{shards[index].ID, origins}
+		request := newerOriginsRequest{shards[index], requests[shards[index]]}
 		return m.CallLeader(ctx, request.Shard, func(leader model.Peer) error {
 			response, err := rpc.Invoke[newerOriginsRequest, originTimes](
 				ctx, m.options.Transport, leader, rpc.Bulk, newerOriginsMethod, request)

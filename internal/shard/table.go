@@ -26,6 +26,9 @@ type Stream struct {
 	IsClosed   bool
 	IsShared   bool
 	IsDelayed  bool // Its last records arrived after MaxTimelyDelay, and no heartbeat has passed them.
+	// IsWatermarkDelayed means that its last records arrived late with a watermark that was not held back, and that its
+	// later watermarks have been late too. It is false without a StartTime.
+	IsWatermarkDelayed bool
 	// IsAnonymous is that of its first header. Other sessions of its source can be those of other processes.
 	IsAnonymous bool
 	// IsNumbered means that a sender numbers its batches, and IsHeaderless that the first had neither a number nor a
@@ -187,9 +190,22 @@ func (s *Stream) addBatch(header *Header) {
 	} else if s.StartTime != 0 && (hasRecords || hasPaused) {
 		s.ResumeTime = s.ReceiveTime
 	}
+	s.IsWatermarkDelayed = s.isWatermarkDelayedAfter(header)
 	if wasClosed || s.IsClosed || !s.CanEndAt(s.EndTime) {
 		s.EndTime = 0
 	}
+}
+
+// isWatermarkDelayedAfter tells a late sender from a timely one that holds its watermark back, whose empty batches are
+// equal. The latter holds it behind its own records, or by progress.LatenessBound while it is idle.
+func (s *Stream) isWatermarkDelayedAfter(header *Header) bool {
+	if !header.Times.IsEmpty() {
+		isHeld := header.IsLate || s.NewestRecordTime-s.Watermark > int64(MaxTimelyDelay)
+		return s.IsDelayed && s.IsDeclared && s.StartTime != 0 && !isHeld
+	}
+	age := time.Duration(s.ReceiveTime - s.Watermark)
+	canBeIdle := age > progress.LatenessBound-MaxTimelyDelay && s.Watermark >= s.ResumeTime
+	return s.IsWatermarkDelayed && age > MaxTimelyDelay && !canBeIdle
 }
 
 // CanEndAt reports whether s is an open stream with declared watermarks that has not progressed beyond endTime. Its

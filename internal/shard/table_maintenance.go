@@ -14,15 +14,17 @@ import (
 const (
 	checkpointInterval      = 2 * time.Second
 	tableMaintenanceTimeout = 30 * time.Second
+	factLookupInterval      = time.Minute
 )
 
 // tableSchedule is the timers of maintainTable, which owns all fields but dueAt while isRunning is set.
 type tableSchedule struct {
-	dueAt       time.Time
-	isRunning   atomic.Bool
-	transferAt  time.Time
-	spillPeriod progress.Tick // Of the last spill, in units of spillInterval.
-	previousCut uint64        // The next checkpoint. The epochs that requests are starting on are not before it.
+	dueAt        time.Time
+	isRunning    atomic.Bool
+	transferAt   time.Time
+	factLookupAt time.Time
+	spillPeriod  progress.Tick // Of the last spill, in units of spillInterval.
+	previousCut  uint64        // The next checkpoint. The epochs that requests are starting on are not before it.
 }
 
 func (r *replica) maintainTableIfDue(ctx context.Context, tasks *sync.WaitGroup, now time.Time) {
@@ -50,7 +52,7 @@ func (r *replica) maintainTableIfDue(ctx context.Context, tasks *sync.WaitGroup,
 	})
 }
 
-// maintainTable updates the checkpoint of a leader, and spills and transfers when those are due.
+// maintainTable updates the checkpoint of a leader, and spills, transfers and looks up facts when those are due.
 func (r *replica) maintainTable(ctx context.Context, now time.Time) error {
 	schedule, epoch := &r.schedule.table, r.manager.options.Catalog.State().GetNewestEpoch()
 	if epoch == nil {
@@ -68,6 +70,10 @@ func (r *replica) maintainTable(ctx context.Context, now time.Time) error {
 	if isTransferDue {
 		schedule.transferAt = now.Add(transferInterval - rand.N(2*checkpointInterval))
 		err = errors.Join(err, r.transferOrigins(ctx, epoch.Cuts.GetIndex(r.shard)))
+	}
+	if !now.Before(schedule.factLookupAt) {
+		schedule.factLookupAt = now.Add(factLookupInterval)
+		err = errors.Join(err, r.applyEarlierFacts(ctx))
 	}
 	return err
 }

@@ -5,11 +5,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 ## Open
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
-- [A new pod on a lagging host adds rows to a complete window](complete-window-ignores-lagging-source.md)
-- [Ends that coverage misses or misdates](ends-that-are-missed.md)
-- [A fact about a pod ends its namesake in another namespace](facts-ignore-namespace.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
-- [A late source is listed as current after an empty batch](late-source-is-current-after-empty-batch.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
@@ -144,6 +140,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Repeated compactions prevented every restore point](compactions-prevent-restore-points.md)
 - [Comparisons skipped long texts, numeric arrays and non-finite numbers](compare-skips-some-values.md)
 - [A complete erasure left values in reports](complete-erasure-leaves-value-in-report.md)
+- [A new pod on a lagging host added rows to a complete window](complete-window-ignores-lagging-source.md)
 - [Two attempts in flight on different routes were both stored](concurrent-attempts-on-two-routes.md)
 - [Concurrent exports waited for each other's memory, until one was aborted](concurrent-exports-deadlock.md)
 - [Concurrent `admin init` commands left no node ready](concurrent-init.md)
@@ -210,6 +207,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The expiry of 25,000 tenants stalled the catalog](expiry-of-many-tenants-stalls-catalog.md)
 - [An export went on after the release of its snapshot](export-outlasts-release.md)
 - [A truncated export looked complete over HTTP/1.0](export-truncated-over-http10.md)
+- [An `ended` fact did not end a stream whose first batch followed it](fact-before-first-batch-ends-no-stream.md)
+- [A fact about a pod ended its namesake in another namespace](facts-ignore-namespace.md)
 - [Clocks that were ahead deleted data early, and moved it to the bucket](fast-clocks-delete-early.md)
 - [A leader with a fast clock accepted records over an hour ahead](fast-leader-accepts-future-records.md)
 - [The fault suite could not see a watermark that passes a late process](fault-suite-lacks-an-old-agent.md)
@@ -368,11 +367,13 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A large pinned page gets 400 during the upgrade](large-page-during-upgrade.md)
 - [A large resource was stored once for each day of its records](large-resource-is-stored-once-per-day.md)
 - [Healthy peers counted as silent during large responses](large-rpc-payload-counts-as-silence.md)
+- [The last pause of an ended instance was covered too early](last-pause-of-an-ended-instance.md)
 - [An incident stayed open if a late alert ended before its episode began](late-alert-never-resolves.md)
 - [A new instance whose first batch lacked a watermark was no successor](late-first-watermark-is-no-successor.md)
 - [A report said that a late host had stopped sending](late-host-called-stopped.md)
 - [The agent's watermark passed a new process that was 40 s late](late-process-behind-agent.md)
 - [A former session's late batch hid the stall of the current one](late-session-hides-stall.md)
+- [A late source was listed as current after an empty batch](late-source-is-current-after-empty-batch.md)
 - [A partitioned or paused leader ignored an acknowledged redaction rule](leader-without-catalog-ignores-redaction-rule.md)
 - [A lease of 290 years expired in 1732](lease-overflows-expiry-time.md)
 - [Two checkers had been loosened after they failed](lenient-promise-checkers.md)
@@ -463,6 +464,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The exported buckets of a float histogram did not add up to its count](otlp-export-rounds-buckets-apart.md)
 - [Log text became Markdown structure](output-small-cases-markdown.md)
 - [A secret in a start error, and the simulator's `Host` check](output-small-cases-object-store.md)
+- [The stall of a session beside its successor counted as its end](overlapping-session-hides-stall.md)
 - [An oversized retry got 413 although its rows were stored](oversized-retry-doubles.md)
 - [A panic in an RPC handler or over stored input stopped the node](panic-in-handler-stops-node.md)
 - [A partly copied keys file gave 401](partly-copied-keys-file-gives-401.md)
@@ -476,6 +478,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A pipelined malformed request got no answer after a half-close](pipelined-malformed-request-gets-no-answer.md)
 - [Two planners put both copies of a part on one node](planner-change-during-eviction-loses-parts.md)
 - [One node's shorter tier ages moved data for good](planner-tier-ages.md)
+- [A pod that was deleted during failed scrapes never ended](pod-deleted-during-failed-scrapes-never-ends.md)
 - [A job or a restart on another host retired a stalled host](process-of-older-host-replaces-stalled-host.md)
 - [A derived `instance` or `job` hid series](promql-derived-instance-hides-series.md)
 - [A lone sample of a concurrent stream inflated `rate`](promql-ended-stream-inflates-rate.md)
@@ -581,6 +584,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A returned machine ended the wait for a healthy voter](returned-node-ends-wait-for-voter.md)
 - [A returned machine took its name back during a pause](returned-node-takes-name-back.md)
 - [A part that returned doubled resent rows](returned-part-doubles-resent-rows.md)
+- [The second end of a name made its former instance late](reused-name-makes-former-instance-late.md)
 - [Evicted rollups were rebuilt and evicted again](rollup-eviction-cycle.md)
 - [The end of a rollup eviction lost unflushed rows](rollup-eviction-loses-unflushed.md)
 - [A large rollup gap was never rebuilt](rollup-gap-never-rebuilt.md)
@@ -597,6 +601,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
+- [A running pod that had never delivered was not noticed](running-pod-without-records-is-unnoticed.md)
 - [The status called one copy safe, and four of five voters unsafe](safe-status-with-one-copy.md)
 - [The status said safe while missing objects were uploaded again](safe-while-objects-are-restored.md)
 - [The status was safe while only one node reached the bucket](safe-with-bucket-on-one-node.md)

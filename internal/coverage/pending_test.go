@@ -1,0 +1,88 @@
+package coverage
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// Host b has carried only tax. A pod of ledger can have started there.
+func TestWindowWaitsForTheStreamsOfOtherServices(t *testing.T) {
+	other := newDeclaring("b", model.Logs, 0, endOfTests).with(func(s *sender) { s.service = "tax" })
+	stalled := other.with(func(s *sender) { s.last = 1900 })
+	newEnd := func(second int) *shard.Command {
+		return &shard.Command{Tenant: "tenant", RetiredSource: "b", EndTime: getTime(second), IsLifecycleFact: true}
+	}
+	complete, late, silent := [3]string{"complete", "complete", "complete"}, [3]string{"not_yet_due", "complete", "complete"},
+		[3]string{"not_yet_due", "estimated", "estimated"}
+	for name, testCase := range map[string]struct {
+		senders  []sender
+		command  *shard.Command
+		expected [3]string // At seconds 2010, 2130 and 2400.
+	}{
+		"on time":              {[]sender{other}, nil, complete},
+		"15 s late":            {[]sender{other.withDelay(15)}, nil, late},
+		"90 s late":            {[]sender{other.withDelay(90)}, nil, late},
+		"200 s late":           {[]sender{other.withDelay(200)}, nil, [3]string{"not_yet_due", "estimated", "complete"}},
+		"without any service":  {[]sender{other.with(func(s *sender) { s.isHeartbeat = true }).withDelay(40)}, nil, late},
+		"silent":               {[]sender{stalled}, nil, silent},
+		"ended with a backlog": {[]sender{stalled}, newEnd(2000), silent},
+		"ended on time":        {[]sender{stalled}, newEnd(1905), silent},
+"ended before the window": {[]sender{other.with(func(s *sender) { s.last = 1500 })}, newEnd(1590), complete},
+		"closed":               {[]sender{stalled.with(func(s *sender) { s.isClosed = true })}, nil, complete},
+		"restarted":            {[]sender{stalled, other.with(func(s *sender) { s.first, s.session = 1910, "new" })}, nil, silent},
+		"one process":          {[]sender{stalled.with(func(s *sender) { s.isAnonymous = true })}, nil, complete},
+		"another signal":       {[]sender{stalled.with(func(s *sender) { s.signal = model.Traces })}, nil, complete},
+	} {
+		logs := buildLogs([]sender{newDeclaring("a", model.Logs, 0, endOfTests)})
+		logs[2] = buildLogs(testCase.senders)[0]
+		cluster := newTestCluster(t, 3, logs)
+		if testCase.command != nil {
+			cluster.insertCommand(2, testCase.command.EndTime, testCase.command)
+		}
+		for index, second := range []int{2010, 2130, 2400} {
+			snapshot, expected := cluster.sealEpoch(getTime(second)), testCase.expected[index]
+			if actual := cluster.readCoverage(model.Logs, 1700, 2000); actual != expected {
+				t.Errorf("%s: coverage=%s at second=%d, expected %s", name, actual, second, expected)
+			}
+			if actual := cluster.readCoverage(model.Logs, 1600, 1800); actual != "complete" {
+				t.Errorf("%s: coverage=%s at second=%d before all watermarks", name, actual, second)
+			}
+			isListed := slices.ContainsFunc(getWindowCoverage(t, cluster.services[0], snapshot), func(coverage Coverage) bool {
+				return coverage.Service == "ledger" && (!coverage.Complete || coverage.IsEstimated)
+			})
+			if isListed != (expected != "complete") {
+				t.Errorf("%s: a request for all services has is_listed=%t at second=%d", name, isListed, second)
+			}
+		}
+	}
+}
+
+func TestEmptyBatchKeepsALateSourceLagging(t *testing.T) {
+	newHeartbeats := func(first, delay int) sender {
+		return newDeclaring("a", model.Logs, first, endOfTests).withDelay(delay).with(func(s *sender) { s.isHeartbeat = true })
+	}
+	records := newDeclaring("a", model.Logs, 0, 1500)
+	heldRecords := records.with(func(s *sender) { s.hold = 50 })
+	for name, testCase := range map[string]struct {
+		senders  []sender
+		sealedAt int
+		expected string
+	}{
+		"45 s late":                   {[]sender{records.withDelay(45), newHeartbeats(1510, 45)}, 1560, "lagging"},
+		"45 s late for minutes":       {[]sender{records.withDelay(45), newHeartbeats(1510, 45)}, 2000, "lagging"},
+		"150 s late":                  {[]sender{records.withDelay(150), newHeartbeats(1510, 150)}, 1700, "lagging"},
+		"it has caught up":            {[]sender{records.withDelay(45), newHeartbeats(1550, 0)}, 1560, "current"},
+		"its records were on time":    {[]sender{records, newHeartbeats(1510, 45)}, 1560, "current"},
+		"it holds its watermark back": {[]sender{heldRecords.withDelay(45), newHeartbeats(1510, 50)}, 1560, "current"},
+		"it holds it only while idle": {[]sender{records.withDelay(45), newHeartbeats(1550, 0).with(func(s *sender) { s.hold = 120 })}, 1680, "current"},
+	} {
+		cluster := newSenderCluster(t, testCase.senders)
+		cluster.sealEpoch(getTime(testCase.sealedAt))
+		if page := listOrigins(t, cluster.services[0]); page.Counts[testCase.expected] != 1 {
+			t.Errorf("%s: counts=%v, expected state=%s", name, page.Counts, testCase.expected)
+		}
+	}
+}
