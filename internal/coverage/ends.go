@@ -39,7 +39,7 @@ func (s *originStatus) isLateAt(timeNanos int64) bool {
 
 // getLateTime returns originStatus.lateTime for a stream with declared watermarks. See classifyDeclaration.
 func getLateTime(stream *shard.Stream) int64 {
-	progressTime := max(stream.Watermark, stream.NewestRecordTime) // Its batches arrive in order.
+	progressTime := max(stream.Watermark, stream.NewestRecordTime)                                // Its batches arrive in order.
 	if !stream.IsDelayed && !stream.IsWatermarkDelayed && stream.Watermark >= stream.ResumeTime { // Its sender can hold the watermark back.
 		heldTime := stream.Watermark + int64(maxWatermarkAge-shard.MaxTimelyDelay)
 		if stream.Watermark == 0 {

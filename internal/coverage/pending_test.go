@@ -22,19 +22,19 @@ func TestWindowWaitsForTheStreamsOfOtherServices(t *testing.T) {
 		command  *shard.Command
 		expected [3]string // At seconds 2010, 2130 and 2400.
 	}{
-		"on time":              {[]sender{other}, nil, complete},
-		"15 s late":            {[]sender{other.withDelay(15)}, nil, late},
-		"90 s late":            {[]sender{other.withDelay(90)}, nil, late},
-		"200 s late":           {[]sender{other.withDelay(200)}, nil, [3]string{"not_yet_due", "estimated", "complete"}},
-		"without any service":  {[]sender{other.with(func(s *sender) { s.isHeartbeat = true }).withDelay(40)}, nil, late},
-		"silent":               {[]sender{stalled}, nil, silent},
-		"ended with a backlog": {[]sender{stalled}, newEnd(2000), silent},
-		"ended on time":        {[]sender{stalled}, newEnd(1905), silent},
-"ended before the window": {[]sender{other.with(func(s *sender) { s.last = 1500 })}, newEnd(1590), complete},
-		"closed":               {[]sender{stalled.with(func(s *sender) { s.isClosed = true })}, nil, complete},
-		"restarted":            {[]sender{stalled, other.with(func(s *sender) { s.first, s.session = 1910, "new" })}, nil, silent},
-		"one process":          {[]sender{stalled.with(func(s *sender) { s.isAnonymous = true })}, nil, complete},
-		"another signal":       {[]sender{stalled.with(func(s *sender) { s.signal = model.Traces })}, nil, complete},
+		"on time":                 {[]sender{other}, nil, complete},
+		"15 s late":               {[]sender{other.withDelay(15)}, nil, late},
+		"90 s late":               {[]sender{other.withDelay(90)}, nil, late},
+		"200 s late":              {[]sender{other.withDelay(200)}, nil, [3]string{"not_yet_due", "estimated", "complete"}},
+		"without any service":     {[]sender{other.with(func(s *sender) { s.isHeartbeat = true }).withDelay(40)}, nil, late},
+		"silent":                  {[]sender{stalled}, nil, silent},
+		"ended with a backlog":    {[]sender{stalled}, newEnd(2000), silent},
+		"ended on time":           {[]sender{stalled}, newEnd(1905), silent},
+		"ended before the window": {[]sender{other.with(func(s *sender) { s.last = 1500 })}, newEnd(1590), complete},
+		"closed":                  {[]sender{stalled.with(func(s *sender) { s.isClosed = true })}, nil, complete},
+		"restarted":               {[]sender{stalled, other.with(func(s *sender) { s.first, s.session = 1910, "new" })}, nil, silent},
+		"one process":             {[]sender{stalled.with(func(s *sender) { s.isAnonymous = true })}, nil, complete},
+		"another signal":          {[]sender{stalled.with(func(s *sender) { s.signal = model.Traces })}, nil, complete},
 	} {
 		logs := buildLogs([]sender{newDeclaring("a", model.Logs, 0, endOfTests)})
 		logs[2] = buildLogs(testCase.senders)[0]
