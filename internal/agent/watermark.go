@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// watermarkHold is how long the watermark stands still after a restart or a refusal, during which applications
+	// watermarkHold is how long the watermark stands still after a restart, a stall or a refusal, during which applications
 	// resend older records.
 	watermarkHold = progress.ReorderBound
+	// maxStallDuration is the longest stall of the agent that does not count as a restart.
+	maxStallDuration = 20 * time.Second
 	// processRetention is the idle time after which a process no longer holds the watermark back.
 	processRetention = time.Hour
 )
@@ -103,6 +105,7 @@ type watermarkTracker struct {
 	clock        *storeClock
 	startedAt    time.Time
 	holdUntil    time.Time
+	runningAt    time.Time                  // The last call of observeRunning, or zero.
 	processes    map[string]processProgress // Those that have sent this signal within progress.LatenessBound.
 	allProcesses *processList               // Shared by the signals, because a process can first send one at any time.
 	watermark    int64
@@ -117,6 +120,19 @@ func newWatermarkTracker(delay time.Duration, allProcesses *processList) *waterm
 
 func (w *watermarkTracker) holdWatermark() { w.holdUntil = time.Now().Add(watermarkHold) }
 
+// observeRunning records that the agent can accept requests. Once called, it must be repeated within maxStallDuration.
+func (w *watermarkTracker) observeRunning() {
+	w.holdAfterStall()
+	w.runningAt = time.Now()
+}
+
+// holdAfterStall keeps the time in which the agent could not accept requests from counting as the silence of its processes.
+func (w *watermarkTracker) holdAfterStall() {
+	if !w.runningAt.IsZero() && time.Since(w.runningAt) > maxStallDuration {
+		w.holdWatermark()
+	}
+}
+
 // observeRequest takes the result of collectProcessTimes for a request that is in the spool.
 func (w *watermarkTracker) observeRequest(newestTimes map[string]int64) {
 	for key, newestTime := range newestTimes {
@@ -128,6 +144,7 @@ func (w *watermarkTracker) observeRequest(newestTimes map[string]int64) {
 // advanceWatermark returns the watermark in Unix nanoseconds, or 0 if none is known.
 func (w *watermarkTracker) advanceWatermark() int64 {
 	now := time.Now()
+	w.holdAfterStall()
 	storeTime, isKnown := w.clock.estimateTime()
 	// storeTime comes from the Date header, which is rounded down by up to 1 s.
 	clockTime := min(now.UnixNano(), storeTime+int64(time.Second))

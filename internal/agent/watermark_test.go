@@ -41,6 +41,26 @@ func TestWatermarkFollowsTheSlowestProcess(t *testing.T) {
 	})
 }
 
+func TestStallOfTheAgentHoldsTheWatermark(t *testing.T) {
+	for stallDuration, isHeld := range map[time.Duration]bool{maxStallDuration: false, 200 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			tracker := newWatermarkTracker(DefaultWatermarkDelay, newProcessList())
+			tracker.clock.observeTime(time.Now())
+			tracker.observeRunning()
+			previous := tracker.advanceWatermark()
+			time.Sleep(stallDuration)
+			for elapsed := time.Duration(0); elapsed <= watermarkHold; elapsed += time.Second {
+				// A heartbeat can precede the first observeRunning after the stall.
+				if actual, expected := tracker.advanceWatermark() == previous, isHeld && elapsed < watermarkHold; actual != expected {
+					t.Fatalf("stall_duration=%s: is_held=%t after %s, expected %t", stallDuration, actual, elapsed, expected)
+				}
+				tracker.observeRunning()
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
 func TestOneFastClockDoesNotAdvanceTheWatermark(t *testing.T) {
 	for _, storeOffset := range []time.Duration{-model.Day, -30 * time.Minute, model.Day} {
 		synctest.Test(t, func(t *testing.T) {

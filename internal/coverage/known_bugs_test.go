@@ -35,6 +35,38 @@ func TestWindowIsIncompleteWithoutAFirstLateRecord(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "first_late_record_is_no_gap", violation)
 }
 
+// The sender retries its one record of the window for longer than a Collector does by default.
+func TestWindowIsIncompleteDuringLongRefusals(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{
+		newRelayed("a", model.Metrics, 0, endOfTests), newRelayed("a", model.Logs, 0, 1800).withInterval(300),
+		newRelayed("a", model.Logs, 1995, 1995).withReceiveTime(2700),
+	})
+	snapshot := cluster.sealEpoch(getTime(1990))
+	for second := 2000; second <= 2600; second += 10 {
+		snapshot = cluster.commitSeal(catalog.SealCommand{
+			WallTime: getTime(second), Refusals: []catalog.RefusalKey{{Tenant: "tenant", Signal: model.Logs}},
+		})
+	}
+	var violation error
+	if coverage := getWindowCoverage(t, cluster.services[0], snapshot, "ledger")[1]; coverage.Complete {
+		violation = fmt.Errorf("coverage=%+v lacks a batch that has been refused for 10 minutes", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "refusals_hold_only_five_minutes", violation)
+}
+
+// The lost batches of the minutes before the recovery can have had records of any age.
+func TestWindowOfALostBackfillIsLost(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests)})
+	cluster.sealEpoch(getTime(2010))
+	cluster.apply(catalog.Command{Recover: &catalog.RecoverCommand{WallTime: getTime(2010), Shards: []catalog.ShardRecovery{{Shard: 3}}}})
+	var violation error
+	window := model.TimeRange{Start: getTime(-90_000), End: getTime(-80_000)}
+	if loss := cluster.services[0].findLoss(cluster.sealEpoch(getTime(2020)), window); loss.StartTime == 0 {
+		violation = fmt.Errorf("loss=%+v a day before the recovery", loss)
+	}
+	knownbugtest.ExpectFailure(t, "lost_backfill_reads_estimated", violation)
+}
+
 // Lost nodes that reach neither the survivors nor the bucket can acknowledge batches for any time.
 func TestWindowLongAfterARecoveryHasItsDoubt(t *testing.T) {
 	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests)})

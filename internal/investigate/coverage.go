@@ -59,7 +59,10 @@ func (a *coverageStage) addRefusalNotes() {
 				"Without watermarks, those that were refused repeatedly can be missing.", 100*catalog.MaxRareRefusalShare, signal))
 		}
 		period, exists := a.snapshot.Epoch.FindRefusals(a.snapshot.Tenant, signal)
-		if exists && slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool {
+		if exists && a.snapshot.Epoch.LeaseTime-period.Start > catalog.MaxRetryAge {
+			a.notes = append(a.notes, fmt.Sprintf("The cluster has refused batches of %s for over %g minutes, which is as long as coverage "+
+				"waits. Without watermarks, those of senders that retry for longer can be missing.", signal, catalog.MaxRetryAge.Minutes()))
+		} else if exists && slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool {
 			return entry.Signal == signal && !entry.Complete
 		}) {
 			subject := fmt.Sprintf("this tenant's %s", signal)

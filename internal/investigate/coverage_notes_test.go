@@ -42,6 +42,19 @@ func TestGapNamesTheRefusalsOfAnIncompleteSignal(t *testing.T) {
 	}
 }
 
+func TestGapStatesRefusalsForWhichCoverageNoLongerWaits(t *testing.T) {
+	t.Parallel()
+	for duration, expected := range map[time.Duration]bool{catalog.MaxRetryAge: false, 2 * catalog.MaxRetryAge: true} {
+		snapshot := getTelemetrySnapshot()
+		snapshot.Epoch.Refusals = []catalog.Refusals{{
+			Key: catalog.RefusalKey{Tenant: snapshot.Tenant, Signal: model.Logs}, Period: catalog.Outage{Start: snapshot.Epoch.LeaseTime - duration},
+		}}
+		if actual := hasGap(t, snapshot, coverage.Coverage{Service: "tax", Signal: model.Logs, Complete: true}, "refused batches"); actual != expected {
+			t.Errorf("refusals of duration=%s have a gap: %t, expected %t", duration, actual, expected)
+		}
+	}
+}
+
 func TestGapAttributesRefusalsOnlyToARefusedTenant(t *testing.T) {
 	t.Parallel()
 	entry := coverage.Coverage{Service: "tax", Signal: model.Logs, Status: coverage.StatusNotYetDue}

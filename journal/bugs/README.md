@@ -5,6 +5,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 ## Open
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
+- [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
@@ -469,6 +470,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A panic in an RPC handler or over stored input stopped the node](panic-in-handler-stops-node.md)
 - [A partly copied keys file gave 401](partly-copied-keys-file-gives-401.md)
 - [The mask of a pattern divided a JSON escape](pattern-mask-breaks-json-escape.md)
+- [The watermark of a paused agent passed its applications' backlog](paused-agent-passes-its-backlog.md)
 - [A paused catalog leader completed windows and set the time back](paused-catalog-leader-clocks.md)
 - [A paused planner left both copies of a part on one node](paused-planner-leaves-both-copies-on-one-node.md)
 - [An agent's old closure ended an application's stream before its backlog](pending-closure-ends-application-stream.md)
