@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 )
@@ -102,4 +103,22 @@ func TestVMThatIsRevertedWithItsMemoryLosesNoEntry(t *testing.T) {
 		violation = fmt.Errorf(`the group continues with entries=%q, which lack "acknowledged"`, entries)
 	}
 	knownbugtest.ExpectFailure(t, "vm_reverted_with_memory", violation)
+}
+
+func TestMajorityWithoutAZoneWitnessCommitsAfterAChangeOfTheFailedVoters(t *testing.T) {
+	c := startFiveVoters(t)
+	returning, suspending, witnesses := c.nodes[:2], c.nodes[2], c.nodes[3:]
+	for _, node := range returning {
+		c.partitionNode(node, c.nodes[2:]...)
+	}
+	suspending.waitForSuspension(witnesses...)
+	stopNodes(witnesses...)
+	c.network.Heal()
+	violation := fmt.Errorf("3 of 5 voters run, but node=%s waits for a witness of its suspension", suspending.peer.ID)
+	for deadline := time.Now().Add(8 * testElectionTimeout); violation != nil && time.Now().Before(deadline); {
+		if time.Sleep(10 * time.Millisecond); c.tryCommit(testGroup, "after") != 0 {
+			violation = nil
+		}
+	}
+	knownbugtest.ExpectFailure(t, "zone_swap_stalls_majority", violation)
 }

@@ -19,6 +19,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Limits
 
+- [The agent acknowledges one copy](agent-acknowledges-one-copy.md)
 - [A retry was stored twice after the agent's source changed](agent-retry-across-source-change.md)
 - [A shard with a quorum refused writes for lack of its batch index](batch-index-blocks-writes.md)
 - [Log bodies that a merge of 0.2.0 replaced (open)](bodies-replaced-by-0-2-0.md)
@@ -30,6 +31,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An erasure of many distinct values is incomplete](erasure-incomplete-above-256-values.md)
 - [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
+- [Completely full disks need an operator](full-disks-need-operator.md)
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
 - [A finished rollout was the cause](investigation-draining-instances.md)
 - [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
@@ -54,6 +56,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
 - [Two old disks beside a down voter lose batches](two-old-disks-beside-down-voter.md)
 - [A VM that is reverted with its memory can lose batches](vm-reverted-with-memory.md)
+- [A majority waits if one zone fails as another returns](zone-swap-stalls-majority.md)
 
 ## Fixed
 

@@ -15,6 +15,9 @@ full load. **Remaining.** A batch that is over 15 minutes old and not its source
 file of its time. Since write-through, a file younger than `tiers.warm` has two disk copies and an object, so neither two lost nodes nor an outage of the bucket blocks
 it. An older one is only in the bucket, like its rows. Nothing else can tell whether the batch is a retry, so it gets a retryable 503 during an outage.
 
+A Bloom filter of the cold files on each replica would admit most new late batches. At 10 bits a key it is 5% of those 50 GB a day, about 1 TB for 13 months, and its false positives would still stop
+ordered streams, so it was not built. The wait ends with the outage, without an operator.
+
 **Cost.** Up to 1 GiB of disk outside `disk_capacity_bytes`; 16 to 32 bytes for each batch of the last 15 minutes, and
 each untimed one.
 

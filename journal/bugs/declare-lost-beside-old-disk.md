@@ -15,4 +15,7 @@ without those batches.
 [why they wait](restart-waits-for-missing-node.md). The command exists to end that wait, and no reachable disk has the batches. If A
 returns, it [exits with its log unchanged](declared-lost-node-deletes-only-copy.md).
 
+**Stating a gap without the bucket** was considered, and not built. B and C know only that they have rebooted beside a missing voter, which is every use of the command that ends a wait. Each would then make
+the time since their last entry `lost` for good, and the hour before it, although an intact B has lost nothing. A node that returns has the evidence, but machines that are declared lost rarely do.
+
 **Test.** `TestOnlyARecoveryContinuesWithALostAndAnOldDisk`, `TestLostNodeBesideAnOldDiskNeedsARecovery`. `TestDeclaringANodeLostBesideAnOldDiskLosesNoEntry` has no bucket, and is expected to fail.
