@@ -137,7 +137,8 @@ func TestAnalyzeStatesWhatTheDataCannotDecide(t *testing.T) {
 
 func TestAnalyzeFindsAChangeAsLargeAsTheStatedLimit(t *testing.T) {
 	const caseCount, minFoundCount = 6, 5
-	limits := regexp.MustCompile(`change was ([0-9.]+) points more failures(?:,| or) ([0-9.]+) times the latency`)
+	limits := regexp.MustCompile(
+		`payments had at most .* change was ([0-9.]+) points more failures(?:,| or) ([0-9.]+) times the latency`)
 	for _, rate := range []float64{0.2, 3} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			t.Parallel()

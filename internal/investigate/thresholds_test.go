@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/client"
@@ -36,6 +37,10 @@ func TestAnalyzeFindsLostThroughputAgainstADistantBaseline(t *testing.T) {
 			BaselineOffset: fmt.Sprint(testCase.offsetHours, "h")})
 		if testCase.expected == "" { // The loss can be the time of day, or have begun before the recent records.
 			checkInconclusive(t, result)
+			if len(result.Causes) > 0 || len(result.Gaps) != 1 ||
+				!strings.Contains(result.Gaps[0], "the rate of successful requests of payments was") {
+				t.Errorf("causes=%q gaps=%q, expected no cause and only the gap of the rate", formatCauses(result), result.Gaps)
+			}
 		} else {
 			checkCauses(t, result, testCase.expected)
 		}

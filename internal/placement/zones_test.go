@@ -29,6 +29,20 @@ func TestComputeVoterCount(t *testing.T) {
 	}
 }
 
+func TestLostNodesDoNotLowerTheVoterCount(t *testing.T) {
+	// Each letter is the zone of a node. An uppercase one is lost.
+	for zones, expected := range map[string]int{"Aaaaa": 5, "AAaaa": 5, "Aabbc": 5, "AAbbcc": 5, "AAAbbbccc": 5, "Aaabc": 3} {
+		nodes := newNodes(len(zones), 1)
+		for index, node := range nodes {
+			isLost := unicode.IsUpper(rune(zones[index]))
+			node.Zone, node.Up, node.Lost = strings.ToLower(zones[index:index+1]), !isLost, isLost
+		}
+		if actual := ComputeVoterCount(nodes, catalog.RoleHot); actual != expected {
+			t.Errorf("zones=%s: voter_count=%d, expected %d", zones, actual, expected)
+		}
+	}
+}
+
 func TestShrinkingKeepsOneRunningVoterInEachZone(t *testing.T) {
 	s := &simulation{nodes: newNodes(5, 3), groups: make([][]model.NodeID, 10), maxVoterCount: 5}
 	s.converge(t)

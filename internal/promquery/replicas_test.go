@@ -107,8 +107,8 @@ func TestShortcutsForReplicasGiveTheResultsOfTheMerge(t *testing.T) {
 			checkFloatSamples(t, engine, timeMillis-random.Int64N(400_000), timeMillis)
 		}
 	}
-	if digestCount < 500 {
-		t.Errorf("digests answered %d queries, expected at least 500", digestCount)
+	if digestCount < 540 {
+		t.Errorf("digests answered %d queries, expected at least 540", digestCount)
 	}
 }
 

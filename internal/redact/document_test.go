@@ -65,6 +65,17 @@ func TestDocumentsLoseTheValuesAndKeepTheirStructure(t *testing.T) {
 	}
 }
 
+func TestUnquotedValueWithASpaceIsMaskedWholeOnlyIfARowHasIt(t *testing.T) {
+	const document = `{"a":"Requests with user.name=asha rao fail.\nNext line"}`
+	for rowValue, expectedOperand := range map[string]string{"asha rao": redact.Mask, "ravi": redact.Mask + " rao"} {
+		masker := compileRules(t, redact.Rule{Attribute: "user.name"}).WithQuotedValues([]string{rowValue})
+		actual, _ := masker.MaskJSON([]byte(document))
+		if expected := strings.Replace(document, "asha rao", expectedOperand, 1); string(actual) != expected {
+			t.Errorf("row_value=%q gives %s, expected %s", rowValue, actual, expected)
+		}
+	}
+}
+
 func TestQueriesOfMaskedRowsKeepTheirMasks(t *testing.T) {
 	const document = `{"filter":[{"field":"attr.user","op":"regex","value":"^\\[REDACTED:abcdefghijklmnop\\]$"}],` +
 		`"labels":"{user=~\"\\\\[REDACTED\\\\]|\\\\[REDACTED:abcdefghijklmnop\\\\]\"}"}`

@@ -68,6 +68,9 @@ func TestReplicasRemoveOnlyTheIdentifiedRestoredRows(t *testing.T) {
 		if actual, expected := cluster.listLastEntryTimes(t), listTimes(testCase.expectedRows); !slices.Equal(actual, expected) {
 			t.Errorf("%s: times=%v, expected %v on every replica", name, actual, expected)
 		}
+		if actual, expected := batch.GetBlock().GetTimes(), listTimes(testCase.expectedRows); !slices.Equal(actual, expected) {
+			t.Errorf("%s: the leader's block has times=%v, expected %v", name, actual, expected)
+		}
 	}
 }
 
