@@ -109,3 +109,34 @@ A model that wrote none of them reviewed the changes from 445fe1f5 to 733658bc, 
 
 Added since: after each restart into this release, the roll expects the refusal of eight gated requests, exact counts of Loki pushes, and no effect of a signal's retention.
 One test changed with the product: `TestArchivingChangesNoPlanAndPinsOutrankRetention` expects three manifest files instead of two, one for each signal.
+
+## Tests that the fixes of 0.6.0 changed
+
+An independent model reviewer, which wrote none of them, read the removed and changed lines of every test of a33b9ddc, up to d841e2d3, and six later edits of newer tests.
+No fault test's limits, timing or seeds changed. It ran only the tests that it edited, and undid no fix to see one fail.
+
+| Test | Change | Verdict | Action |
+|---|---|---|---|
+| `test/fault/recovery_test.go`, shard outage | Each also runs with five voters. `UnderReplicated` is 1 on four nodes. | As strict. The catalog now keeps five voters; the count, its problem and `Safe` are asserted. | None |
+| `workload/writer.go` | A batch's start precedes both copies. | The old start [was wrong](bugs/history-dates-batch-after-its-copy.md). | None |
+| `test/promises`, `TestReportsArePagedAndSearched` | An erasure must complete. Only a failed attempt may add a report. | Stricter | None |
+| `test/redaction`, `test/coldtier` | A new agent refuses a card, and a new cluster writes before its restore. | Stricter | None |
+| `test/erasure` | The limit is 16,384 values. | The product's limit rose. Both sides of it are tested, and 256 in `internal/catalog`. | None |
+| `test/ingest/lifecycle_test.go` | The end has the time of the last watermark. | A later end now leaves a gap, as `TestEndOfAnOverdueInstanceAccountsOnlyForLaterWindows` asserts. | None |
+| `test/upgrade` | Three kinds of read get 410 under a snapshot of 0.5.0. | As the changelog states. Other reads keep their bytes. | None |
+| `internal/tier/mover`, `internal/shard` | Three files. A damaged object refuses its batches until its loss is accepted. Resends store the missing rows. | Intended, and exact. The check of the leader's block was **lost**. | Restored in `TestReplicasRemoveOnlyTheIdentifiedRestoredRows` |
+| `TestDescribeDetectionLimits` | Deleted with its function | **Weaker**: no test had the new text, and `detection_test.go` lost the service's name. | `TestDescribeLimits`; the name is back. |
+| `TestOnsetCellsHoldForSteps` | A step of 0.1 instead of the computed limit | As strict: those limits were 0.099 to 0.175. | None |
+| `thresholds_test.go` | A loss of 85% against a baseline of 9 hours before is `inconclusive`. | `no_anomaly` was wrong, but any gap passed. | It needs that gap alone, and no cause. |
+| `TestChainCountsFailedRequestsUnderHeadSampling` | Only cluster version 6 | **Weaker**. Before the finalization, a report now counts sampled spans and says so, where 0.5.0 estimated the requests. | Both versions |
+| Digests | At least 500 answers instead of 600. A restart loads samples. | A [recorded cost](bugs/redundant-servers-wrong-answers.md), with 544 answers. Results are still compared exactly. | 540 |
+| `user.name=asha rao` | The input lost its second word. | **Weaker**. That word [now stays](bugs/attribute-mask-deletes-rest-of-line.md) unless a row or the document has the value. | `TestUnquotedValueWithASpaceIsMaskedWholeOnlyIfARowHasIt` |
+| `internal/coverage`: two cases of `rules_test.go`, one of `outage_test.go` | Later seals, and a late batch | Intended, but the former inputs were **untested**. | They are back, as `not_yet_due` and unaccounted. |
+| `TestComputeVoterCount` | Draining nodes instead of lost ones | Intended, but lost ones were **untested** there. | `TestLostNodesDoNotLowerTheVoterCount` |
+| `TestAppendWaitsForTheStreamsOfARestore` | Deleted | The check moved to ingest: `TestNoBatchIsRoutedWhileARestoreIsPending`. | None |
+| `TestLogsThatKeepTheirRateCastDoubtOnLostSpans` | Sparse logs that keep their rate give `inconclusive`. | Accepted: less sampling gives the same data. Logs that fall too must give the cause. | None |
+| `TestNewStreamIsDistinctBeforeTheOtherIsDue` | Counters instead of gauges | Accepted: `TestUndecidedStreamIsSeparateOnlyForACounter` has both. | None |
+| `cold_state_test.go` | Each node lists the rules before the outage. | **It avoids [a wait that remains](bugs/cold-rule-state-blocks-new-rules.md)**, on a node that has read no rules since its start. | Open: that wait has no expected-failure test. |
+| The others | Signatures, fixed known bugs, and 429 instead of 503 at a deadline | As strict | None |
+
+`README.md` and `docs/guarantees.md` weaken no promise. Their new conditions (five voters, failing backups, snapshots during a roll) were in other documents of 0.5.0.

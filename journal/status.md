@@ -69,8 +69,7 @@ a false cause ("invoice-7 is slow"); neither was reproduced. `bench ingest` and 
 
 ## Tests
 
-- Less strict than before: the harmless case of `thresholds_test.go` is now `inconclusive`, a digest's minimum is 500 instead of 600, and the expectations for `user.name=asha rao` and the detection limits changed.
-- Changed without an independent review: four tests of `internal/tier/mover`, `cold_state_test.go`, `TestLogsThatKeepTheirRateCastDoubtOnLostSpans` and `TestNewStreamIsDistinctBeforeTheOtherIsDue`.
+- An independent model reviewer checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed), and restored the assertions that were lost.
 - Several small known issues, and the delays during faults, have no expected-failure test.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.
 - The engine's tests use one time of day.

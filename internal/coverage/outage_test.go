@@ -17,7 +17,12 @@ func TestSilenceDuringAnOutageIsNoEvidence(t *testing.T) {
 	sparseLogs := newRelayed("a", model.Logs, 0, 1950).withInterval(30)
 	newLogs := newRelayed("a", model.Logs, outageEnd, endOfTests).withInterval(30)
 	withSession := func(s sender, session string) sender { return s.with(func(s *sender) { s.session = session }) }
+	const unaccountedFleet = "a session starts without the refused batches of the former"
 	fleets := map[string][]sender{
+		unaccountedFleet: {
+			withSession(newDeclaring("a", model.Logs, 0, outageStart), "old"),
+			withSession(newDeclaring("a", model.Logs, outageEnd, endOfTests), "new"),
+		},
 		"new logs overtake the refused ones": {sparseLogs, newLogs},
 		"the host declares its metrics": {
 			sparseLogs, newDeclaring("a", model.Metrics, 0, outageStart),
@@ -56,6 +61,11 @@ func TestSilenceDuringAnOutageIsNoEvidence(t *testing.T) {
 				for _, second := range []int{outageEnd + 5, outageEnd + 50, outageEnd + 500} {
 					coverages := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(second)), "ledger")
 					logs, expected := coverages[len(coverages)-1], second > outageEnd+50
+					if expected && fleetName == unaccountedFleet {
+						if expected = false; len(logs.Unaccounted) != 1 {
+							t.Errorf("second=%d has coverage=%+v, expected one unaccounted origin", second, logs)
+						}
+					}
 					if logs.Complete != expected {
 						t.Errorf("second=%d has coverage=%+v, expected complete=%t", second, logs, expected)
 					}
