@@ -99,6 +99,9 @@ func NewClient(options Options) *Client {
 		recoverer:     newRecoverer(access),
 	}
 	client.links.access = access
+	rpc.Register(options.Transport, methodReachesAll, func(context.Context, struct{}) (bool, error) {
+		return access.HasReadLease() && len(client.links.listUnreachableNodes()) == 0, nil
+	})
 	client.snapshotService = newSnapshotService(client.membership)
 	client.lossTracker = &lossTracker{membership: client.membership}
 	client.isDuplicate.Store(options.IsDuplicate)

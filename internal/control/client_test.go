@@ -70,11 +70,15 @@ func startConfiguredCatalog(t *testing.T, configure func(index int, client *Clie
 }
 
 // startNodes returns three nodes that belong to no cluster.
-func startNodes(t *testing.T, configure func(index int, client *Client)) (nodes []*testNode) {
+func startNodes(t *testing.T, configure func(index int, client *Client)) []*testNode {
+	return startNodesOfCount(t, catalog.MinVoterCount, configure)
+}
+
+func startNodesOfCount(t *testing.T, nodeCount int, configure func(index int, client *Client)) (nodes []*testNode) {
 	var seeds []string
 	network := rpctest.NewNetwork()
 	t.Cleanup(network.Close)
-	for index := range catalog.MinVoterCount {
+	for index := range nodeCount {
 		transport, logger := newProxiedTransport(t, network, model.NodeID(index+1)), slog.New(slog.DiscardHandler)
 		isDiskFull := new(atomic.Bool)
 		client := NewClient(Options{

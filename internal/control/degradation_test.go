@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/outlier"
@@ -28,14 +29,16 @@ func waitForGroupLeader(t *testing.T, nodes []*testNode, id consensus.GroupID) *
 // startCatalogWithSlowNode returns nodes, of which the one whose ID is in slowNodeID reports slow disk syncs.
 func startCatalogWithSlowNode(t *testing.T) (nodes []*testNode, slowNodeID *atomic.Uint64) {
 	slowNodeID = new(atomic.Uint64)
-	return startConfiguredCatalog(t, func(_ int, client *Client) {
-		client.options.ReportLatencies = func() outlier.Report {
-			if uint64(client.Self().ID) == slowNodeID.Load() {
-				return outlier.Report{outlier.DiskSync: {Latency: 2 * time.Second}}
-			}
-			return outlier.Report{outlier.DiskSync: {Latency: time.Millisecond}}
+	return startConfiguredCatalog(t, func(_ int, client *Client) { reportSlowDisk(client, slowNodeID) }), slowNodeID
+}
+
+func reportSlowDisk(client *Client, slowNodeID *atomic.Uint64) {
+	client.options.ReportLatencies = func() outlier.Report {
+		if uint64(client.Self().ID) == slowNodeID.Load() {
+			return outlier.Report{outlier.DiskSync: {Latency: 2 * time.Second}}
 		}
-	}), slowNodeID
+		return outlier.Report{outlier.DiskSync: {Latency: time.Millisecond}}
+	}
 }
 
 func TestDegradedNodeHandsOverAndRecovers(t *testing.T) {
@@ -139,4 +142,33 @@ func TestShardLeaderWithoutLinkToTheCatalogLeaderHandsOverToASlowNode(t *testing
 	waitUntil(t, "the degradation", func() bool { return shardLeader.State().GetNode(follower.Self().ID).IsDegraded() })
 	shardLeader.network.Cut(shardLeader.Self().Address, catalogLeader.Self().Address)
 	waitForGroupLeader(t, []*testNode{catalogLeader, follower}, GetShardGroup(0))
+}
+
+// All nodes keep their link to the catalog's leader, and the shard's leader reaches only its slow voter.
+func TestShardLeaderWithCutLinksHandsOverThroughASlowNode(t *testing.T) {
+	t.Parallel()
+	var slowNodeID atomic.Uint64
+	nodes := startNodesOfCount(t, catalog.MaxVoterCount, func(_ int, client *Client) {
+		client.options.MaxShardVoters = catalog.MinVoterCount
+		reportSlowDisk(client, &slowNodeID)
+	})
+	requireSuccess(t, nodes[0].Initialize(t.Context(), nodes[0].host, 1, len(nodes)))
+	waitUntil(t, "the voters", func() bool {
+		state := nodes[0].State()
+		return len(nodes[0].host.GetGroup(CatalogGroup).Status().Voters) == len(nodes) &&
+			state.GetShardCount() > 0 && len(state.GetShard(0).DesiredNodes) == catalog.MinVoterCount
+	})
+	voterIDs := nodes[0].State().GetShard(0).DesiredNodes
+	shardLeader, slowVoter, healthyVoter := nodes[voterIDs[0]-1], nodes[voterIDs[1]-1], nodes[voterIDs[2]-1]
+	others := slices.DeleteFunc(slices.Clone(nodes), func(node *testNode) bool { return slices.Contains(voterIDs, node.Self().ID) })
+	slowNodeID.Store(uint64(slowVoter.Self().ID))
+	waitUntil(t, "separate leaders and the degradation", func() bool {
+		waitForGroupLeader(t, nodes, CatalogGroup).host.GetGroup(CatalogGroup).TransferLeadership(others[0].Self().ID)
+		return others[0].leadsGroup(CatalogGroup) && shardLeader.leadsGroup(GetShardGroup(0)) &&
+			shardLeader.State().GetNode(slowVoter.Self().ID).IsDegraded()
+	})
+	for _, peer := range []*testNode{healthyVoter, others[1]} {
+		shardLeader.network.Cut(shardLeader.Self().Address, peer.Self().Address)
+	}
+	waitUntil(t, "the handover", func() bool { return healthyVoter.leadsGroup(GetShardGroup(0)) })
 }

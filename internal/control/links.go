@@ -28,6 +28,7 @@ type linkMonitor struct {
 	mutex          sync.Mutex
 	unreachable    []model.NodeID
 	connectedPeers []model.NodeID
+	relayPeers     []model.NodeID
 }
 
 // run checks the links until ctx ends. getPollTime returns when this node last reached a peer.
@@ -35,9 +36,13 @@ func (m *linkMonitor) run(ctx context.Context, getPollTime func(model.NodeID) ti
 	runPeriodically(ctx, linkCheckInterval, func() {
 		unreachable := m.findUnreachableNodes(getPollTime)
 		connectedPeers := m.findConnectedPeers(ctx, getPollTime)
+		var relayPeers []model.NodeID
+		if len(unreachable) > 0 {
+			relayPeers = m.selectPeers(ctx, getPollTime, methodReachesAll)
+		}
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.unreachable, m.connectedPeers = unreachable, connectedPeers
+		m.unreachable, m.connectedPeers, m.relayPeers = unreachable, connectedPeers, relayPeers
 	})
 }
 
@@ -64,25 +69,7 @@ func (m *linkMonitor) findConnectedPeers(
 		m.cutOffCount = 0
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxPollAge)
-	defer cancel()
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, node := range m.access.state.ListNodes() {
-		if time.Since(getPollTime(node.ID)) > maxPollAge {
-			continue
-		}
-		calls.Go(func() {
-			// A peer that does not answer is not connected.
-			hasLease, _ := rpc.Invoke[struct{}, bool](
-				ctx, m.access.options.Transport, node.Peer, rpc.Control, methodHasLease, struct{}{})
-			if mutex.Lock(); hasLease {
-				ids = append(ids, node.ID)
-			}
-			mutex.Unlock()
-		})
-	}
-	calls.Wait()
+	ids = m.selectPeers(ctx, getPollTime, methodHasLease)
 	if m.cutOffCount++; len(ids) == 0 {
 		m.cutOffCount = 0
 	}
@@ -92,11 +79,43 @@ func (m *linkMonitor) findConnectedPeers(
 	return ids
 }
 
+// selectPeers returns the reachable peers that answer method with true.
+func (m *linkMonitor) selectPeers(
+	ctx context.Context, getPollTime func(model.NodeID) time.Time, method string,
+) (ids []model.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, maxPollAge)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range m.access.state.ListNodes() {
+		if time.Since(getPollTime(node.ID)) > maxPollAge {
+			continue
+		}
+		calls.Go(func() {
+			// A peer that does not answer is not selected.
+			isSelected, _ := rpc.Invoke[struct{}, bool](ctx, m.access.options.Transport, node.Peer, rpc.Control, method, struct{}{})
+			if mutex.Lock(); isSelected {
+				ids = append(ids, node.ID)
+			}
+			mutex.Unlock()
+		})
+	}
+	calls.Wait()
+	return ids
+}
+
 // listUnreachableNodes returns the nodes that reach the catalog's leader, but that this node does not reach.
 func (m *linkMonitor) listUnreachableNodes() []model.NodeID {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.unreachable
+}
+
+// listRelayPeers returns, while this node has unreachable nodes, its peers that have none.
+func (m *linkMonitor) listRelayPeers() []model.NodeID {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.relayPeers
 }
 
 // listConnectedPeers returns, while this node cannot reach the catalog's leader, its reachable peers that can.

@@ -39,6 +39,7 @@ const (
 	methodCheckLoss       = "catalog.check_loss"
 	methodReserveCreation = "catalog.reserve_creation"
 	methodHasLease        = "catalog.has_lease"
+	methodReachesAll      = "catalog.reaches_all"
 	methodWaitForNode     = "catalog.wait_for_node"
 )
 

@@ -90,8 +90,8 @@ func (r *reconciler) reconcileShard(
 	switch preferredNode := state.GetNode(shard.DesiredNodes[0]); {
 	case !isCandidate(self):
 		successor, delay = chooseUrgentSuccessor(shard, desiredLeader, status.CaughtUp, isCandidate), urgentTransferDelay
-		if successor == 0 { // A slow leader is better than one that does not reach the catalog.
-			connectedPeers := r.links.listConnectedPeers()
+		if successor == 0 { // A slow leader is better than one that does not reach the catalog, or some readers.
+			connectedPeers := slices.Concat(r.links.listConnectedPeers(), r.links.listRelayPeers())
 			successor = chooseUrgentSuccessor(shard, desiredLeader, status.CaughtUp,
 				func(id model.NodeID) bool { return slices.Contains(connectedPeers, id) })
 		}

@@ -52,6 +52,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
 - [Slow clocks at `admin init` admit records past retention (open)](slow-clocks-at-creation-admit-old-records.md)
+- [Slow nodes that stay in service delay the others](slow-nodes-that-stay-in-service.md)
 - [One stale answer of the bucket lost a backup or its objects](stale-read-releases-abandoned-backup.md)
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
 - [Two old disks beside a down voter lose batches](two-old-disks-beside-down-voter.md)
@@ -163,6 +164,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A resolved alert made its service inconclusive](coverage-prometheus-stale-series.md)
 - [One 429 hid every stall of its tenant and signal](coverage-refusal-hides-lag.md)
 - [CSV exports had spreadsheet formulas](csv-export-has-formulas.md)
+- [A shard kept a leader that readers could not reach](cut-link-beside-slow-voter.md)
 - [A cut-off host was retired by chance](cut-off-host-is-retired-by-noise.md)
 - [A node with a damaged log reported safe under a catalog leader of 0.3.0](damage-unreported-under-old-leader.md)
 - [The status counted copies that the scrub had found damaged](damaged-copies-small-cases-status.md)
