@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
 
@@ -63,4 +64,13 @@ func TestGroupsOfOneRecordNameDependOnlyOnSharedSeries(t *testing.T) {
 			t.Errorf("edge_count=%d with %+v", count, testCase)
 		}
 	}
+}
+
+// One value can match two of these matchers, so only the series could show that the groups are independent.
+func TestKnownBugGroupsWithInfixMatchersRunInOrder(t *testing.T) {
+	var violation error
+	if edgeCount := countDependencies(t, `job=~".*svc-N-.*"`, `job=~".*svc-N-.*"`); edgeCount > 0 {
+		violation = fmt.Errorf("groups that each select their own service have edge_count=%d", edgeCount)
+	}
+	knownbugtest.ExpectFailure(t, "rule_groups_sharing_a_record_name_stall", violation)
 }

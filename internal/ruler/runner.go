@@ -56,11 +56,11 @@ type runner struct {
 	groupChanged, alertsChanged chan struct{}
 
 	// Only run uses the remaining fields.
-	cursor          recordlog.Cursor
-	loadedAt        time.Time       // Zero if the record log can have a newer state.
-	hasAppended     bool            // Whether with success or not.
-	failingSince    time.Time       // Of the queries.
-	upstreamChanged <-chan struct{} // Ends the delay of the last advance. It can be nil.
+	cursor       recordlog.Cursor
+	loadedAt     time.Time       // Zero if the record log can have a newer state.
+	hasAppended  bool            // Whether with success or not.
+	failingSince time.Time       // Of the queries.
+	upstream     pendingUpstream // For which the last advance has returned a delay.
 }
 
 func newRunner(service *Service, tenant *tenantRunners, current *group, cancel context.CancelFunc) *runner {
@@ -117,10 +117,14 @@ func (r *runner) run(ctx context.Context) (isFinished bool) {
 		} else if failureCount = 0; current.isDeleted && r.progress.Load().state.isFinal() {
 			return true
 		}
+		var upstreamChanged <-chan struct{}
+		if r.upstream.source != nil {
+			upstreamChanged = r.upstream.progress.nextChanged
+		}
 		select {
 		case <-time.After(delay):
 		case <-r.groupChanged:
-		case <-r.upstreamChanged:
+		case <-upstreamChanged:
 		case <-ctx.Done():
 		}
 	}
@@ -130,7 +134,8 @@ func (r *runner) run(ctx context.Context) (isFinished bool) {
 // advance evaluates the next time of current, or returns how long to wait for it.
 func (r *runner) advance(ctx context.Context, current *group) (delay time.Duration, err error) {
 	defer admission.RecoverPanic(&err)
-	r.upstreamChanged = nil
+	previousUpstream := r.upstream
+	r.upstream = pendingUpstream{}
 	if r.loadedAt.IsZero() || current.isSuspended {
 		if err := r.loadState(ctx, current); err != nil {
 			return 0, fmt.Errorf("load the last evaluation: %w", err)
@@ -149,9 +154,8 @@ func (r *runner) advance(ctx context.Context, current *group) (delay time.Durati
 		wait.deadline = r.loadedAt
 	}
 	wait.deadline = wait.deadline.Add(r.options.Config.MaxWait)
-	if pending := wait.findPendingUpstream(r.getTime()); pending != nil {
-		r.upstreamChanged = pending.nextChanged
-		return min(wait.computeRemainingWait(pending, r.getTime()), maxPollInterval), nil
+	if r.upstream = wait.findPendingUpstream(previousUpstream, r.getTime()); r.upstream.source != nil {
+		return min(wait.computeRemainingWait(r.upstream.progress, r.getTime()), maxPollInterval), nil
 	}
 	data, delay, err := wait.poll(ctx)
 	if err != nil {

@@ -20,13 +20,27 @@ func (w *inputWait) computeRemainingWait(current *progress, now time.Time) time.
 	return upstreamTimeout - min(now.Sub(w.deadline), now.Sub(current.advancedAt))
 }
 
-// findPendingUpstream returns the awaited upstream group whose evaluation is the last before w.time, or nil. Groups that
-// read each other thus wake each other in order, instead of all polling.
-func (w *inputWait) findPendingUpstream(now time.Time) (last *progress) {
-	for source := range w.group.iterateUpstream {
+// pendingUpstream is an upstream group that has yet to evaluate an earlier time. The zero value is none.
+type pendingUpstream struct {
+	source   *group
+	progress *progress
+}
+
+// findPendingUpstream returns the awaited upstream group whose evaluation is the last before w.time. Groups that read
+// each other thus wake each other in order, instead of all polling. It keeps its previous result while that is awaited.
+func (w *inputWait) findPendingUpstream(previous pendingUpstream, now time.Time) (last pendingUpstream) {
+	considerGroup := func(source *group) {
 		if current := w.getProgress(source.tenant, source.key); current != nil && current.next.Before(w.time) &&
-			w.computeRemainingWait(current, now) > 0 && (last == nil || current.next.After(last.next)) {
-			last = current
+			(last.source == nil || current.next.After(last.progress.next)) && w.computeRemainingWait(current, now) > 0 {
+			last = pendingUpstream{source, current}
+		}
+	}
+	if previous.source != nil && previous.source.set == w.group.set {
+		considerGroup(previous.source)
+	}
+	if last.source == nil {
+		for source := range w.group.iterateUpstream {
+			considerGroup(source)
 		}
 	}
 	return last

@@ -79,19 +79,20 @@ func TestGroupIsWokenByTheLastPendingUpstreamGroup(t *testing.T) {
 		runners.byKey[set.groups[index].key] = running
 	}
 	wait := inputWait{Service: service, group: set.groups[0], time: now, deadline: now}
-	if pending := wait.findPendingUpstream(now.Add(upstreamTimeout)); pending != nil {
+	if pending := wait.findPendingUpstream(pendingUpstream{}, now.Add(upstreamTimeout)); pending.source != nil {
 		t.Errorf("pending=%+v after upstreamTimeout", pending)
 	}
+	var pending pendingUpstream
 	for _, index := range []int{2, 1} {
-		source, pending := runners.byKey[set.groups[index].key], wait.findPendingUpstream(now)
-		if pending != source.progress.Load() {
+		source := runners.byKey[set.groups[index].key]
+		if pending = wait.findPendingUpstream(pending, now); pending.progress != source.progress.Load() {
 			t.Fatalf("pending=%+v, expected that of index=%d", pending, index)
 		}
 		for _, delay := range []time.Duration{0, time.Minute} {
 			source.updateProgress(func(next *progress) { next.next = next.next.Add(delay) })
 			isClosed := false
 			select {
-			case <-pending.nextChanged:
+			case <-pending.progress.nextChanged:
 				isClosed = true
 			default:
 			}
@@ -100,7 +101,7 @@ func TestGroupIsWokenByTheLastPendingUpstreamGroup(t *testing.T) {
 			}
 		}
 	}
-	if pending := wait.findPendingUpstream(now); pending != nil {
+	if pending = wait.findPendingUpstream(pending, now); pending.source != nil {
 		t.Errorf("pending=%+v after all earlier evaluations", pending)
 	}
 }

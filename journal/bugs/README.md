@@ -15,6 +15,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A label that a query has renamed keeps an erased value](renamed-label-keeps-erased-value.md)
 - [The margins of redundant servers make large instant queries fail](replica-margins-exceed-query-memory.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
+- [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
 ## Limits
@@ -604,7 +605,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A rule with over 10,000 alerts fired none](rule-above-alert-limit-fires-none.md)
 - [A rule that was deleted during a failover never resolved](rule-deleted-in-failover-never-resolves.md)
 - [An edit of a rule resolved its firing alert](rule-edit-resolves-firing-alert.md)
-- [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
