@@ -59,7 +59,7 @@ func TestDisplacingOperationsAloneAreInconclusive(t *testing.T) {
 		data.addOperation("GET /export", -400, newStep(0, 3, 3), func(_ float64, hop *testHop) { hop.ownMillis = 800 })
 		if result := data.analyze(t, Request{}); usualMillis > 20 {
 			checkCauses(t, result, "payments traffic map[]")
-		} else if checkInconclusive(t, result); !strings.Contains(result.Gaps[0], "change of the demand") {
+		} else if checkInconclusive(t, result); !strings.Contains(strings.Join(result.Gaps, " "), "change of the demand") {
 			t.Errorf("gaps=%q, expected both readings", result.Gaps)
 		}
 	}

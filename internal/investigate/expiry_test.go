@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -84,4 +85,20 @@ func TestAnalyzeKeepsTheBaselineOfATenantThatLacksTheExpiredSignal(t *testing.T)
 	if err != nil || result.Verdict != report.VerdictCauseFound || result.Baseline != request.Baseline {
 		t.Errorf("result=%+v error=%v, expected a cause and the requested baseline", result, err)
 	}
+}
+
+func TestKnownBugExpiredSpansDiscardABaselineOfMetrics(t *testing.T) {
+	t.Parallel()
+	data := newExpiringTelemetry(model.Traces, -3600, 1)
+	for seconds := -7200.0; seconds < 0; seconds += 15 {
+		data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
+			blocktest.Row{"name": "kafka_consumergroup_lag", "value": selectValue(seconds > -5000, 3000.0, 3)})
+	}
+	snapshot, request := getTelemetrySnapshot(), Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(-7000, -6400)}
+	snapshot.RetainedFrom[model.Traces] = convertSeconds(-3600)
+	result, err := data.newEngine().Analyze(t.Context(), snapshot, request)
+	if err != nil || result.Verdict == report.VerdictNoAnomaly {
+		t.Fatalf("result=%+v error=%v, expected another verdict than %s", result, err, report.VerdictNoAnomaly)
+	}
+	knownbugtest.ExpectFailure(t, "shortest_retention_cuts_baseline", compareFirstCause(result, "payments service"))
 }

@@ -16,6 +16,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The margins of redundant servers make large instant queries fail](replica-margins-exceed-query-memory.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
+- [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
 ## Limits
@@ -547,6 +548,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A report that was dated before retention was deleted](report-dated-before-retention.md)
 - [Old events have the time of their cell](report-dates-onset-by-cell.md)
 - [A report kept a value that a pattern had selected by its context](report-keeps-pattern-value.md)
+- [A count of declines claimed that no request had failed](report-of-declines-claims-no-failures.md)
 - [Reports and audit records stored values that a rule selects](report-stores-redacted-value.md)
 - [The impact of a growing failure was that of its first minutes](report-understates-growing-failure.md)
 - [Alerts on the requests of proxies, and on burn rates, got no cause](request-alert-loses-cause.md)

@@ -30,6 +30,8 @@ type requestCountPlan struct {
 	metric  MetricQuery
 	// counter reads metric, and records counts spans or logs. Each can be nil.
 	counter, records *Query
+	// isOfOutcomes means that only the requests that state a business outcome are counted. Failed ones can lack that.
+	isOfOutcomes bool
 }
 
 // outcomeCounts is the number of requests in times, by semconv.Outcome.
@@ -64,7 +66,7 @@ func (p *CausePlan) selectImpactTimes(symptom *detect.Symptom) model.TimeRange {
 // planRequestCount counts the requests of the service of symptom while that lasts.
 func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan {
 	service := symptom.Service
-	plan := &requestCountPlan{service: service, times: p.selectImpactTimes(symptom)}
+	plan := &requestCountPlan{service: service, times: p.selectImpactTimes(symptom), isOfOutcomes: symptom.IsOutcome()}
 	limitTimes := func(signal model.Signal) model.TimeRange {
 		times, rate := plan.times, p.scope.SumRates(signal, service)
 		if rate*time.Duration(times.End-times.Start).Seconds() > maxCountedRecords {
@@ -239,7 +241,10 @@ func (r *requestCountPlan) evaluate() (*RequestCount, string) {
 	if isEstimate {
 		qualifier = "about "
 	}
-	if result.Rejected > 0 {
+	if r.isOfOutcomes && result.Failed == 0 {
+		return result, toSentence(fmt.Sprintf("%s, %s rejected %s%d of %d requests that state an outcome, %s",
+			formatTimes(r.times), r.service, qualifier, result.Rejected, result.Total, source))
+	} else if result.Rejected > 0 {
 		rejections = fmt.Sprintf(" and rejected %d", result.Rejected)
 	}
 	return result, toSentence(fmt.Sprintf("%s, %s failed %s%d%s of %d requests, %s",
