@@ -11,7 +11,7 @@ and even without that in the rollups and in cached reads.
 
 **Fix.** The catalog gives such a part an `Absence`: later epochs omit it and state its times as a loss. The planner looks for lost and returned objects when the key is created or deleted,
 and at a low rate afterwards. Before a resend stores a row that the part can have, it makes the absence final. Otherwise the absence ends when the object returns.
-Rollups rebuild the times of each such change, as after an erasure. The status no longer lists the object as damaged.
+Rollups rebuild the times of each such change, as after an erasure. The status still lists the object as damaged.
 
 **Rejected.** Deleting the part. The key stays in the bucket, so any later 404 for `retry_timeout` would delete an object, and 0.5.0 documents that objects can return.
 A `RecoverCommand` would also end the pins of all tenants.

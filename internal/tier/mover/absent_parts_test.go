@@ -109,16 +109,3 @@ func (c *testCluster) archiveListableParts(parts ...catalog.Part) {
 	}
 	c.mustCommit(catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: parts, Manifest: manifest}})
 }
-
-func TestAcceptedLossIsNoLongerReportedAsDamage(t *testing.T) {
-	c := newTestCluster(t, Options{ScrubInterval: testPollInterval}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	c.flush(0, c.buildBlock("a", 30*day, 10))
-	c.compact()
-	c.waitUntilOnlyLiveCopiesRemain()
-	entry := c.listLiveParts()[0]
-	c.setObject(bucket.GetObjectKey(bucket.GetObjectID(entry)), false)
-	c.nodes[0].bucket.QueueObjectVerification(entry)
-	c.waitForDamagedObjects(1)
-	c.acceptLoss()
-	c.waitForDamagedObjects(0)
-}

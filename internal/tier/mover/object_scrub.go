@@ -340,7 +340,7 @@ func (s *objectScrubber) getStatus() (damagedKeys []string, delay time.Duration)
 	defer s.mutex.Unlock()
 	state := s.Catalog.State()
 	for id, object := range s.progress.Damaged {
-		if owner := state.GetPart(object.Owner); owner != nil && !owner.IsAbsent() { // No new snapshot reads an absent one.
+		if state.GetPart(object.Owner) != nil {
 			damagedKeys = append(damagedKeys, bucket.GetObjectKey(id))
 		}
 	}
