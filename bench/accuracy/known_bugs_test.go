@@ -29,11 +29,34 @@ func gradeCase(t *testing.T, suiteName, family string, seed uint64, measure scor
 	return nil
 }
 
+func TestFixedBugsOfGeneratedCases(t *testing.T) {
+	for _, testCase := range []struct {
+		suiteName, family string
+		seeds             []uint64
+		measure           score.Measure
+		expectedCount     int
+	}{
+		{"families", "sudden_loss", []uint64{100, 101, 102, 103}, score.Top1, 1},
+		{"families", "recent_loss_in_sparse_points", []uint64{100, 104}, score.Abstention, 1},
+		{"large", "services_400", []uint64{75, 11032}, score.FalseCause, 0},
+		{"large", "services_400", []uint64{11004, 11033, 11039}, score.Abstention, 0},
+	} {
+		t.Run(fmt.Sprint(testCase.family, " ", testCase.measure), func(t *testing.T) {
+			t.Parallel()
+			for _, seed := range testCase.seeds {
+				if err := gradeCase(t, testCase.suiteName, testCase.family, seed, testCase.measure, testCase.expectedCount); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+}
+
 func TestKnownBugsOfGeneratedCases(t *testing.T) {
 	t.Parallel()
 	knownbugtest.ExpectFailure(t, "investigation_costlier_customer", gradeCase(t, "triggers", "costlier_requests", 6, score.Mechanism, 1))
 	knownbugtest.ExpectFailure(t, "investigation_dead_node_with_few_calls", gradeCase(t, "cluster", "cluster_outage", 22, score.Top1, 1))
-	knownbugtest.ExpectFailure(t, "investigation_partial_loss_in_metrics", gradeCase(t, "families", "sudden_loss", 102, score.Top1, 1))
+	knownbugtest.ExpectFailure(t, "investigation_partial_loss_in_metrics", gradeCase(t, "families", "recent_loss_in_sparse_points", 102, score.Top1, 1))
 	knownbugtest.ExpectFailure(t, "investigation_release_drops_calls", gradeCase(t, "families", "release_drops_calls", 103, score.Top1, 1))
-	knownbugtest.ExpectFailure(t, "investigation_drift_in_large_fleet", gradeCase(t, "large", "services_400", 75, score.FalseCause, 0))
+	knownbugtest.ExpectFailure(t, "investigation_drift_in_large_fleet", gradeCase(t, "large", "services_400", 11028, score.FalseCause, 0))
 }

@@ -7,11 +7,15 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/explain"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 )
+
+// maxNoteCount limits the notes of each kind of doubt.
+const maxNoteCount = 5
 
 // addDoubts states the changes that a fault would give, but that a harmless explanation fits as well.
 func (a *coverageStage) addDoubts() {
-	const maxNoteCount = 5
 	var notes []string
 	for _, symptom := range a.scope.ListSymptoms() {
 		isClear := a.scope.IsClear(symptom)
@@ -41,6 +45,22 @@ func (g *gaps) addWeakSymptomNote() {
 			return cmp.Compare(left.Evidence, right.Evidence)
 		})))
 	}
+}
+
+// addDriftNotes turns the unexplained symptoms that some healthy service of a large scope always has into notes. The
+// verdict check still forbids no_anomaly for a gross one.
+func (a *coverageStage) addDriftNotes() {
+	var services []string
+	a.unexplained = slices.DeleteFunc(a.unexplained, func(symptom *detect.Symptom) bool {
+		isDrift := explain.IsUsualDrift(a.scope, symptom)
+		if isDrift && len(services) < maxNoteCount && !slices.Contains(services, symptom.Service) {
+			services = append(services, symptom.Service)
+			a.notes = append(a.notes, fmt.Sprintf(
+				"%s Among %d services that can be chance; a later run, or a request about %s, would decide.",
+				report.NewEvent(a.scope, symptom).Summary, len(a.scope.Services), symptom.Service))
+		}
+		return isDrift
+	})
 }
 
 // hasFewFailures reports whether symptom is a large share of failures among all requests, however few those are.

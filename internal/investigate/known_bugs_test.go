@@ -118,22 +118,3 @@ func TestKnownBugACoincidentChangeIsATrigger(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "investigation_coincident_change", err)
 }
-
-func TestKnownBugARecentlySlowHostIsMissed(t *testing.T) {
-	t.Parallel()
-	analyzeSlowHost := func(onset float64) error {
-		data := newTelemetry()
-		data.addHealthyServices(4000, -60)
-		for seconds := range data.generateTimes(-900, 0, 40) {
-			hop := data.drawHop("payments", 20, 0)
-			hop.ownMillis = selectValue(seconds > onset && hop.index == 1, 70, 20.0)
-			data.addRequest(seconds, hop)
-		}
-		return compareCauses(data.analyze(t, Request{Current: newTestWindow(-300, 0), Baseline: newTestWindow(-800, -500)}),
-			"payments host map[host.name:payments-1]")
-	}
-	if err := analyzeSlowHost(-280); err != nil {
-		t.Error(err)
-	}
-	knownbugtest.ExpectFailure(t, "investigation_recent_fault_of_one_host", analyzeSlowHost(-75))
-}

@@ -77,7 +77,7 @@ func (a *outcomeStage) discoverOutcomes(ctx context.Context) error {
 		}
 		return err
 	})
-	a.hasUnreadHistory = a.hasUnreadHistory ||
+	a.hasUnreadHistory = a.hasUnreadHistory || a.scope.Timeline.IsOpen &&
 		slices.Contains(hasOutcomes, true) && a.hasRecordsBefore(a.windows.current.End-2*probeAgeNanos)
 	for _, symptom := range slices.Concat(symptoms...) {
 		a.scope.AddSymptom(symptom)

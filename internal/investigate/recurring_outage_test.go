@@ -98,3 +98,19 @@ func TestARecurringStopIsADoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestARecurringStopInAGivenWindowIsADoubt(t *testing.T) {
+	t.Parallel()
+	for currentEnd, hasStop := range map[float64]bool{0: true, -500: true, -200: false} {
+		for _, service := range []string{"", "payments"} {
+			result := newRecurringOutage("stopped counter", true, false).analyze(t, Request{
+				Service: service, Current: newTestWindow(currentEnd-400, currentEnd), Baseline: newTestWindow(-3500, -1000),
+			})
+			expected := selectValue(hasStop && service != "", report.VerdictInconclusive, report.VerdictNoAnomaly)
+			if result.Verdict != expected || strings.Contains(fmt.Sprint(result.Gaps), "pause or an outage") != hasStop {
+				t.Errorf("current_end=%g service=%q: verdict=%s gaps=%q, expected verdict=%s and has_gap=%t",
+					currentEnd, service, result.Verdict, result.Gaps, expected, hasStop)
+			}
+		}
+	}
+}

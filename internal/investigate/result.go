@@ -22,6 +22,7 @@ func (a *reportStage) buildAnalysis(
 	}
 	if len(diagnoses) == 0 {
 		a.addWeakSymptomNote()
+		a.addDriftNotes()
 	}
 	if len(a.request.Alerts) > 0 {
 		a.omissions = append(a.omissions, report.DescribeAlerts(a.request.Alerts, a.request.Condition, describeNamedChange(a.request.Symptom)))

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/bounds"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -21,6 +23,17 @@ var boundsStep = remoteStep[[]byte]{"investigate.bounds.1", examination{"bounds"
 var boundsPrecision = precision{36, []resolution{
 	{10 * second, 0}, {minute, 25 * minute}, {5 * minute, recurrenceLookbackNanos},
 }, false}
+
+// layOutBoundsCells gives a baseline cells of at least a minute, because package bounds merges shorter ones.
+func layOutBoundsCells(windows windowPair) cellLayout {
+	layout := boundsPrecision.layOutCells(windows)
+	if times := layout.getWindows(); !times.baseline.IsEmpty() {
+		baseline := divideRange(times.baseline, max(boundsPrecision.selectLevel(times.baseline), 1))
+		current := divideRange(times.current, min(boundsPrecision.selectLevel(times.current), maxCurrentLevel))
+		layout.Grids, layout.CurrentStart = slices.Concat(baseline, current), baseline.CountCells()
+	}
+	return layout
+}
 
 // examineBounds returns entries whose findings are an encoded bounds.Result.
 func (r reader) examineBounds(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
@@ -53,7 +66,7 @@ func (a *coverageStage) measureBounds(ctx context.Context) ([]*bounds.Result, er
 	if len(a.scope.Services) == 0 {
 		return nil, nil
 	}
-	task := servicesTask{Layout: boundsPrecision.layOutCells(a.windows), IsOngoing: a.request.Current.IsZero()}
+	task := servicesTask{Layout: layOutBoundsCells(a.windows), IsOngoing: a.request.Current.IsZero()}
 	if a.scope.Root != "" {
 		task.Services = a.scope.ListServices()
 	}
@@ -73,9 +86,36 @@ func (a *coverageStage) measureBounds(ctx context.Context) ([]*bounds.Result, er
 		task.Services, task.Progress = slices.Sorted(maps.Keys(progress)), progress
 		err = a.readBounds(ctx, task, results)
 	}
-	return slices.SortedFunc(maps.Values(results), func(left, right *bounds.Result) int {
+	if err != nil {
+		return nil, err
+	}
+	sortedResults := slices.SortedFunc(maps.Values(results), func(left, right *bounds.Result) int {
 		return cmp.Compare(left.Service, right.Service)
-	}), err
+	})
+	return sortedResults, a.removeRouteMixes(ctx, task.Layout, sortedResults)
+}
+
+// removeRouteMixes removes the changes of a mean or a rate in a metric, on the cells of layout, that the shares of its routes
+// mostly account for. It reads the points of at most maxCandidates changes.
+func (a *coverageStage) removeRouteMixes(ctx context.Context, layout cellLayout, results []*bounds.Result) error {
+	var symptoms []*detect.Symptom
+	for _, result := range results {
+		for _, change := range slices.Concat(result.Changes, result.Pauses) {
+			if change.Routes != nil && len(symptoms) < maxCandidates {
+				change.Routes.Service, symptoms = result.Service, append(symptoms, change.Routes)
+			}
+		}
+	}
+	stage := verificationStage{new(*a.scopeReader), a.gaps}
+	stage.scope = &localize.Scope{Timeline: layout.buildTimeline(), Services: a.scope.Services}
+	err := admission.ForEach(ctx, len(symptoms), readConcurrency, func(ctx context.Context, index int) error {
+		return stage.weighRouteMix(ctx, symptoms[index])
+	})
+	isMix := func(change bounds.Change) bool { return change.Routes != nil && change.Routes.Effect < 0.5 }
+	for _, result := range results {
+		result.Changes, result.Pauses = slices.DeleteFunc(result.Changes, isMix), slices.DeleteFunc(result.Pauses, isMix)
+	}
+	return err
 }
 
 func (a *coverageStage) readBounds(ctx context.Context, task servicesTask, results map[string]*bounds.Result) error {

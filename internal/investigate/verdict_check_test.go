@@ -2,40 +2,42 @@ package investigate
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-var limitsPattern = regexp.MustCompile(
-	`([0-9.]+) points more failures, ([0-9.]+) times the latency (and|or) (\d+)% fewer requests`)
+// limitPatterns match the elements of a requestChange.
+var limitPatterns = [...]*regexp.Regexp{
+	regexp.MustCompile(`([0-9.]+) points more failures`), regexp.MustCompile(`([0-9.]+) times the latency`),
+	regexp.MustCompile(`(\d+)% fewer requests`),
+}
 
 // requestChange is the added share of failures, the ratio of the latency, and the lost share of the requests.
 type requestChange [3]float64
 
 var noChange = requestChange{0, 1, 0}
 
-// parseLimits returns the last limits in summary whose clauses conjunction joins: "and" for the measured ones, and "or"
-// for the detectable ones.
-func parseLimits(t *testing.T, summary, conjunction string) (limits requestChange) {
-	t.Helper()
-	for _, match := range limitsPattern.FindAllStringSubmatch(summary, -1) {
-		for index, text := range []string{match[1], match[2], match[4]} {
-			if value, _ := strconv.ParseFloat(text, 64); match[3] == conjunction {
+// parseLimits returns the last measured and the last detectable limits in summary. One that it does not state is 0.
+func parseLimits(summary string) (measured, detectable requestChange) {
+	measuredText, detectableText, _ := strings.Cut(summary, "The smallest detectable change")
+	for limits, text := range map[*requestChange]string{&measured: measuredText, &detectable: detectableText} {
+		for index, pattern := range limitPatterns {
+			for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+				value, _ := strconv.ParseFloat(match[1], 64)
 				limits[index] = value / selectValue(index == 1, 1.0, 100)
 			}
 		}
 	}
-	if limits == (requestChange{}) {
-		t.Fatalf("summary=%q, expected limits that are joined by %q", summary, conjunction)
-	}
-	return limits
+	return measured, detectable
 }
 
 // boundsCase is a request, and the time of a change of payments. Times are those of testTelemetry.
@@ -44,66 +46,128 @@ type boundsCase struct {
 	request            Request
 	end, length, onset float64
 	otherServiceCount  int
+	// form is "spans", "counters" or "gauges". Metrics have a point every intervalSeconds.
+	form            string
+	intervalSeconds float64
 	// hasEarlierEpisodes repeats the change before the current window, which lets the scan take it for a habit.
 	hasEarlierEpisodes bool
 }
 
+// drawBoundsCase has each pair of a window and a fleet size in any 15 seeds. Only the largest fleet uses the index.
 func drawBoundsCase(seed uint64) boundsCase {
 	random := newSeededTelemetry(seed)
 	c := boundsCase{
-		seed: seed, length: []float64{300, 300, 1800, 4 * 3600}[seed%4], onset: -300,
-		otherServiceCount: []int{0, smallScopeSize + 8, indexedServiceCount}[seed%3], hasEarlierEpisodes: seed%5 < 3,
+		seed: seed, length: []float64{300, 120, 300, 1800, 4 * 3600}[seed%5], end: -10 * math.Round(8640*random.Float64()),
+		otherServiceCount: []int{0, smallScopeSize + 8, indexedServiceCount}[seed%3], hasEarlierEpisodes: random.IntN(2) == 0,
+		form: []string{"spans", "counters", "spans", "gauges"}[seed%4], intervalSeconds: []float64{10, 30, 60}[random.IntN(3)],
 	}
 	if c.otherServiceCount == 0 {
 		c.request.Service = "payments"
 	}
-	if seed%4 > 0 {
-		c.end = -10 * math.Round(8640*random.Float64())
-		c.onset = c.end - selectValue(c.length > 300, 600+(c.length-600)*random.Float64(), 300)
-		c.request.Current = newTestWindow(c.end-c.length, c.end)
-		if random.IntN(2) == 0 {
-			c.request.Baseline = newTestWindow(c.end-c.length-4200, c.end-c.length-selectValue(seed%8 < 4, 0, 600.0))
-		}
+	c.onset = c.end - selectValue(c.length > 300, 600+(c.length-600)*random.Float64(), c.length)
+	if seed%5 == 0 {
+		c.onset -= 60 // The default window starts at a whole minute.
+		return c
+	}
+	c.request.Current = newTestWindow(c.end-c.length, c.end)
+	if random.IntN(2) == 0 {
+		c.request.Baseline = newTestWindow(c.end-c.length-4200, c.end-c.length-600*float64(random.IntN(2)))
 	}
 	return c
+}
+
+// requestTotals is the requests of one interval.
+type requestTotals struct{ count, failureCount, seconds float64 }
+
+// addMetrics adds the points of the requests in each interval from start.
+func (c boundsCase) addMetrics(data *testTelemetry, start float64, intervals []requestTotals) {
+	var sums requestTotals
+	for index, totals := range intervals {
+		addPoint := func(row blocktest.Row) {
+			if c.form == "counters" {
+				maps.Copy(row, blocktest.Row{"kind": block.Sum, "temporality": block.Cumulative, "monotonic": true})
+			}
+			data.addRow(model.Metrics, testInstance{service: "payments"}, start+float64(index+1)*c.intervalSeconds-1, row)
+		}
+		if c.form == "gauges" {
+			addPoint(blocktest.Row{"name": "requests_per_second", "value": totals.count / c.intervalSeconds})
+			addPoint(blocktest.Row{"name": "request_latency_seconds", "value": totals.seconds / max(totals.count, 1)})
+			continue
+		}
+		sums = requestTotals{sums.count + totals.count, sums.failureCount + totals.failureCount, sums.seconds + totals.seconds}
+		addPoint(blocktest.Row{"name": "http_requests_total", "attr.code": "200", "value": sums.count - sums.failureCount})
+		addPoint(blocktest.Row{"name": "http_requests_total", "attr.code": "500", "value": sums.failureCount})
+		addPoint(blocktest.Row{"name": "http_request_duration_seconds_count", "value": sums.count})
+		addPoint(blocktest.Row{"name": "http_request_duration_seconds_sum", "value": sums.seconds})
+	}
 }
 
 func (c boundsCase) analyze(t *testing.T, change requestChange) *report.Result {
 	t.Helper()
 	data, start := newSeededTelemetry(c.seed), c.end-c.length
 	for index := range c.otherServiceCount {
-		for _, seconds := range []float64{start - 900, start - 100, c.end - 200, c.end - 3} {
+		for _, seconds := range []float64{start - 900, start - 100, c.end - 100, c.end - 3} {
 			data.addRequest(seconds, data.drawHop(fmt.Sprint("healthy-", index), 1, 0))
 		}
 	}
-	for seconds := range data.generateTimes(start-4200, c.end, 1.5) {
+	// A quarter of the cells must be healthy, although a point of a metric extends an episode by its interval.
+	period := selectValue(c.form == "spans", 900, 1500.0)
+	intervals := make([]requestTotals, int((c.length+4200)/c.intervalSeconds))
+	for seconds := range data.generateTimes(start-4200, c.end, selectValue(c.length < 300, 5, 1.5)) {
 		active := noChange
 		if c.onset <= seconds && seconds < c.onset+600 {
 			active = change
-		} else if c.hasEarlierEpisodes && seconds < start && math.Mod(start-seconds, 900) > 600 {
+		} else if c.hasEarlierEpisodes && seconds < start && math.Mod(start-seconds, period) > period-300 {
 			active = requestChange{change[0], change[1], 0} // Earlier pauses raise the limit of the throughput.
 		}
 		hop := data.drawHop("payments", 3, 0.01+active[0])
-		if hop.ownMillis = 40 * active[1] * math.Exp(0.4*data.NormFloat64()); data.Float64() >= active[2] {
+		if hop.ownMillis = 40 * active[1] * math.Exp(0.4*data.NormFloat64()); data.Float64() < active[2] {
+			continue
+		} else if c.form == "spans" {
 			data.addRequest(seconds, hop)
 		}
+		totals := &intervals[int((seconds-start+4200)/c.intervalSeconds)]
+		totals.count, totals.seconds = totals.count+1, totals.seconds+hop.ownMillis/1000
+		totals.failureCount += selectValue(hop.status == 200, 0, 1.0)
 	}
-	return data.analyze(t, c.request)
+	if c.form != "spans" {
+		c.addMetrics(data, start-4200, intervals)
+	}
+	return data.analyzeAt(t, selectValue(c.request.Current.IsZero(), c.end, 0), c.request)
+}
+
+// analyzeAt is analyze for records that end at endSeconds, under the newest cluster version.
+func (d *testTelemetry) analyzeAt(t *testing.T, endSeconds float64, request Request) *report.Result {
+	t.Helper()
+	snapshot := getTelemetrySnapshot()
+	snapshot.Epoch.SealedAt, snapshot.Epoch.ClusterVersion = convertSeconds(endSeconds+6), model.Version060
+	result, err := d.newEngine().Analyze(t.Context(), snapshot, request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
 }
 
 func TestAChangeAboveTheStatedLimitIsNeverNoAnomaly(t *testing.T) {
-	for seed := range uint64(12) {
+	const seedCount = 20
+	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := drawBoundsCase(seed)
 			healthy := c.analyze(t, noChange)
 			checkCauses(t, healthy, "")
-			limits := parseLimits(t, healthy.Summary, "or")
+			_, limits := parseLimits(healthy.Summary)
 			for index, limit := range limits {
 				change := noChange
-				change[index] = limit
-				if result := c.analyze(t, change); result.Verdict == report.VerdictNoAnomaly {
-					t.Errorf("change=%v: summary=%q, expected another verdict", change, result.Summary)
+				// The gauges have no failures, and one point can dilute even a total loss beyond detection.
+				canBeUnknown := index != 1 && c.form == "gauges" ||
+					c.form != "spans" && (index == 2 && c.intervalSeconds > 10 || 2*c.intervalSeconds >= c.length)
+				if change[index] = limit; limit == 0 && canBeUnknown {
+					continue
+				} else if limit == 0 {
+					t.Errorf("form=%s: summary=%q, expected a limit of pattern=%q", c.form, healthy.Summary, limitPatterns[index])
+				} else if result := c.analyze(t, change); result.Verdict == report.VerdictNoAnomaly {
+					t.Errorf("form=%s change=%v: summary=%q, expected another verdict", c.form, change, result.Summary)
 				}
 			}
 			if c.request.Service == "" {
@@ -112,9 +176,8 @@ func TestAChangeAboveTheStatedLimitIsNeverNoAnomaly(t *testing.T) {
 			// A smaller change can be dismissed, but the measured limit then includes it.
 			change := requestChange{0, 1.2, 0.2}
 			if result := c.analyze(t, change); result.Verdict == report.VerdictNoAnomaly {
-				if measured := parseLimits(t, result.Summary, "and"); measured[1] < change[1]/1.05 ||
-					measured[2] < change[2] {
-					t.Errorf("change=%v: summary=%q, expected greater limits", change, result.Summary)
+				if measured, _ := parseLimits(result.Summary); measured[1] < change[1]/1.05 || measured[2] < change[2] {
+					t.Errorf("form=%s change=%v: summary=%q, expected greater limits", c.form, change, result.Summary)
 				}
 			}
 		})

@@ -56,7 +56,7 @@ func (p *pieceRead) listAffectedServices(
 		reader := wire.NewReader(partial)
 		for len(reader.Remaining()) > 0 {
 			service, streamHash, sentHash := reader.ReadBytes(), reader.ReadUint64(), reader.ReadUint64()
-			if canLackPoints := reader.ReadUvarint() != 0; canLackPoints {
+			if hasChangedRows := reader.ReadUvarint() != 0; hasChangedRows {
 				addTables(service, pointTables)
 			}
 			if otherHash, exists := sentHashes[streamHash]; exists && otherHash != sentHash {
@@ -91,7 +91,7 @@ func compileRuleInputsSelector([]byte) (query.Selector, error) {
 }
 
 // encodeRuleInputs returns for each origin its service, a hash of that and its streams, a hash of its bytes, and
-// whether a row can be no point.
+// whether a row can be no point or has changed its class.
 func encodeRuleInputs(table *block.RunTable, points *block.Block) (partial []byte) {
 	origins := points.FindColumn(block.ColumnOrigin, block.Bytes)
 	extra := points.FindColumn(block.ColumnExtra, block.Bytes)
@@ -100,8 +100,9 @@ func encodeRuleInputs(table *block.RunTable, points *block.Block) (partial []byt
 		var flag uint64
 		first, _ := extra.FindValueIndex(int(run.FirstRow))
 		end, _ := extra.FindValueIndex(int(run.FirstRow + run.RowCount))
-		if withExemplar, withoutExemplar := canLackPoints(table.Series.Get(run.Series)); withoutExemplar ||
-			withExemplar && end > first {
+		series := table.Series.Get(run.Series)
+		if withExemplar, withoutExemplar := canLackPoints(series); withoutExemplar || withExemplar && end > first ||
+			summary.IsReclassified(series) {
 			flag = 1
 		}
 		codes := origins.Codes[run.FirstRow:][:run.RowCount]

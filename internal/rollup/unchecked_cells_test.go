@@ -188,3 +188,50 @@ func TestUpgradeCorrectsCountersWithExemplarsOrReorderedResources(t *testing.T) 
 		}
 	}
 }
+
+func TestUpgradeAddsGaugesThatAreNamedAsRates(t *testing.T) {
+	c := newTestClusterAtVersion(t, 2, model.Version050)
+	appendPoint := func(offset time.Duration) {
+		c.appendBatch(0, blocktest.Build(testTenants[0], model.Metrics, blocktest.Row{
+			"service": "api", "time": c.nowNanos + int64(offset), "name": "requests_per_second", "value": 5.0,
+		}))
+		c.sealEpoch()
+	}
+	verifyPointCount := func(epoch *catalog.Epoch, expectedCount int64) {
+		t.Helper()
+		snapshot := catalog.Snapshot{Tenant: testTenants[0], Epoch: epoch}
+		times := model.TimeRange{Start: c.nowNanos - summary.HourNanos, End: c.nowNanos + summary.HourNanos}
+		request := Request{
+			Services: []string{"api"}, Grids: summary.Grids{summary.NewGrid(times, summary.MinuteNanos)}, Tables: pointTables,
+		}
+		for _, store := range c.stores {
+			c.verifyRead(store, snapshot, request)
+		}
+		summaries, err := c.stores[0].Read(t.Context(), snapshot, request)
+		c.requireSuccess(err)
+		var total summary.MetricCell
+		for _, metric := range summaries[0].HealthMetrics {
+			for _, cell := range metric.Cells {
+				total.Add(&cell)
+			}
+		}
+		if total.Count != expectedCount {
+			t.Errorf("cluster_version=%d has point_count=%d, expected %d", epoch.ClusterVersion, total.Count, expectedCount)
+		}
+	}
+	appendPoint(-40 * time.Minute)
+	c.flushAndMerge()
+	appendPoint(-2 * time.Minute)
+	c.completeAll()
+	oldEpoch := c.state.GetNewestEpoch()
+	verifyPointCount(oldEpoch, 0)
+
+	c.applyCommand(catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
+	c.sealEpoch()
+	appendPoint(-time.Minute)
+	for range 2 {
+		c.completeAll()
+		verifyPointCount(c.state.GetNewestEpoch(), 3)
+	}
+	verifyPointCount(oldEpoch, 0)
+}

@@ -59,6 +59,7 @@ const (
 type Metric struct {
 	Instrument Instrument
 	Class      Class
+	ClassIn050 Class // The Class by the rules of release 0.5.0, which its rollups follow.
 	Statistic  Statistic
 	Quantile   float64 // Of a gauge that holds one, and otherwise 0.
 	// Scale converts a value to seconds, bytes or a fraction. It is 0 if neither the unit nor the name states a unit.
@@ -97,7 +98,7 @@ func DescribeMetric(name, unit string, instrument Instrument) Metric {
 		nameWords = parseName(strings.Replace(string(nameWords), match[0], "_", 1))
 	}
 	if isIgnored(nameWords, instrument) {
-		metric.Class = ClassIgnored
+		metric.Class, metric.ClassIn050 = ClassIgnored, ClassIgnored
 		return metric
 	}
 	if instrument == Counter && strings.HasSuffix(name, "_sum") {
@@ -121,6 +122,8 @@ func DescribeMetric(name, unit string, instrument Instrument) Metric {
 	} else if metric.Class == ClassLatency && nameWords.has("max", "maximum") {
 		metric.Class = ClassUnknown // One request decides it.
 	}
+	metric.ClassIn050 = metric.Class
+	metric.classifyNamedRate(nameWords)
 	if metric.Class == ClassThroughput && instrument == Gauge && nameWords.has("sum", "count") {
 		metric.Statistic = StatisticCount
 	}
@@ -200,6 +203,16 @@ var (
 	// settingWords mark a gauge that holds a setting or describes one past event.
 	settingWords = strings.Fields("last latest config limit threshold target objective budget enabled min stddev")
 )
+
+// classifyNamedRate treats a gauge whose name ends like requests_per_second as one with the unit "/s".
+func (m *Metric) classifyNamedRate(name words) {
+	subject, rate := name.trimSuffix("per_second", "per_sec"), *m
+	rate.Scale, rate.IsTime = 0, false
+	if subject != name && m.Instrument == Gauge && m.Class != ClassResource &&
+		rate.classifyByWords(subject, "/s") == ClassThroughput {
+		m.Class, m.Scale, m.IsTime = ClassThroughput, 0, false
+	}
+}
 
 func (m *Metric) classifyByWords(name words, unit string) Class {
 	isLatency := name.has("latency", "latencies", "response_time", "responsetime", "rtt")

@@ -27,13 +27,14 @@ func TestMetricClasses(t *testing.T) {
 		ClassLatency: `http.server.request.duration:d:s rpc.client.call.duration:d:s render:d:ms api_latency_p99
 			http_request_duration_seconds_sum http_server_requests_seconds_count`,
 		ClassLag:        "kafka_consumergroup_lag pg_replication_lag_seconds mail_queue_depth",
-		ClassThroughput: "http_requests_total grpc_server_handled_total",
+		ClassThroughput: "http_requests_total grpc_server_handled_total requests_per_second http.requests.per_sec",
 		ClassResource: `jvm.gc.duration:d:s container.memory.major_page_faults node_network_receive_errs_total
 			http.client.connection.duration:d:s nodejs_eventloop_lag_seconds`,
 		ClassUnknown: `http.server.request.body.size:d:By http_response_size_bytes_count http.server.active_requests
 			redis_rdb_last_bgsave_duration_sec redis_commands_duration_seconds_total redis_replication_backlog_bytes
 			redis_repl_backlog_is_active redis_clients_in_timeout_table rpc.client.retries:c node_softnet_backlog_len
-			node_lnstat_search_restart_total node_edac_correctable_errors_total`,
+			node_lnstat_search_restart_total node_edac_correctable_errors_total request_bytes_per_second
+			request_limit_per_second frames_per_second`,
 	}) {
 		if actual := describeText(text).Class; actual != expected {
 			t.Errorf("class of %s = %d, expected %d", text, actual, expected)

@@ -56,7 +56,9 @@ func LoadMemory(input *Input) (*Memory, error) {
 		}),
 		Snapshot: catalog.Snapshot{
 			ID: "memory", Tenant: memoryTenant,
-			Epoch: &catalog.Epoch{Number: 1, SealedAt: input.Now.UnixNano(), OldestUnflushed: []int64{0}},
+			Epoch: &catalog.Epoch{
+				Number: 1, SealedAt: input.Now.UnixNano(), OldestUnflushed: []int64{0}, ClusterVersion: model.Version060,
+			},
 		},
 	}, nil
 }

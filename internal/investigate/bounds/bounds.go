@@ -49,6 +49,7 @@ type Series struct {
 	Kind    detect.Kind
 	Signal  model.Signal
 	Name    string // Of the metric.
+	Labels  []detect.Label
 	Unit    string // Of the levels of a Change.
 	Samples changepoint.Series
 	// UnitVariance is the sampling variance of one unit of weight of a mean.
@@ -61,11 +62,14 @@ type Series struct {
 	Interval time.Duration
 	// IsOfRequests means that the series has all requests of the service, so that the service's limits hold for it.
 	IsOfRequests bool
-	// MixOffsets, if not nil, is the part of the level of each cell that the shares of its operations account for.
-	MixOffsets []float64
+	// ComputeMixOffsets returns the part of the level of each cell that the shares of its operations account for. It
+	// and its result can be nil.
+	ComputeMixOffsets func() []float64
 	// CanBeHarmless means that Samples is a share of bad records that a healthy service can have too, as for
 	// detect.Rejections and detect.ErrorLogs. It counts only from maxFailureShare, in place of the good records.
 	CanBeHarmless bool
+	// CanHaveRoutes means that Samples is a mean or a sum over the routes of a metric, which only its points tell apart.
+	CanHaveRoutes bool
 	// CanBePlanned means that a fall of the level can be a scale-down, unless it reaches zero.
 	CanBePlanned bool
 	// Hosts are the samples of each host. Their usual level is at least that of Samples.
@@ -95,6 +99,8 @@ type Change struct {
 	HasBaseline bool    `cbor:"9,keyasint,omitempty"`
 	// Z is the distance beyond the gross level, in standard errors.
 	Z float64 `cbor:"10,keyasint"`
+	// Routes, for a series with CanHaveRoutes, compares the cells of the change with those that have the usual level.
+	Routes *detect.Symptom `cbor:"11,keyasint,omitempty"`
 }
 
 // Limit bounds a change of the requests: a rise of the share of failures, a ratio of latencies, or the lost share of
@@ -120,7 +126,7 @@ type Result struct {
 	IsUntested bool `cbor:"4,keyasint,omitempty"`
 	// ScaleDowns are the changes of series with CanBePlanned, in a service whose requests were measured.
 	ScaleDowns []Change `cbor:"5,keyasint,omitempty"`
-	// Pauses are ongoing stops of the successful requests that are no Change, being brief or like earlier ones.
+	// Pauses are losses of the successful requests that are no Change, being partial, brief or like earlier ones.
 	Pauses []Change `cbor:"6,keyasint,omitempty"`
 }
 
@@ -138,10 +144,12 @@ func Measure(options Options, series []Series) (result Result) {
 	hasRequests := slices.ContainsFunc(series, func(s Series) bool {
 		return s.IsOfRequests && s.Kind == detect.Throughput && s.Samples.Sum(options.Timeline.GetCurrent()).Sum > 0
 	})
+	hasSpans := slices.ContainsFunc(series, func(s Series) bool { return s.Signal == model.Traces })
+	sums := make(changepoint.Series, 0, len(options.Timeline.Cells)+1)
 	for index := range series {
-		c := comparison{Options: options, Series: &series[index]}
+		c := comparison{Options: options, Series: &series[index], sums: sums}
 		limit, change := c.compareWindows()
-		if change.Z > 0 && c.MixOffsets != nil {
+		if change.Z > 0 && c.ComputeMixOffsets != nil {
 			change = c.confirmAtUsualMix(change)
 		}
 		if c.CanBePlanned && hasRequests && change.Current > 0 {
@@ -150,6 +158,10 @@ func Measure(options Options, series []Series) (result Result) {
 			result.Changes = append(result.Changes, change)
 		} else if pause := c.findPause(); pause.Z > 0 {
 			result.Pauses = append(result.Pauses, pause)
+		} else if !hasSpans { // Spans name the callers, whose demand can account for a partial loss.
+			if loss := c.findPartialLoss(); loss.Z > 0 {
+				result.Pauses = append(result.Pauses, loss)
+			}
 		}
 		for kindIndex, kind := range LimitKinds {
 			if all := &result.Limits[kindIndex]; c.IsOfRequests && c.Kind == kind {
@@ -213,14 +225,21 @@ func (s *Series) getGrossLevel(level float64) float64 {
 	}
 }
 
-// getChangeSize converts level to the unit of a Limit.
-func (s *Series) getChangeSize(usual, level float64) float64 {
-	switch s.Kind {
-	case detect.Failures:
-		return max(level-usual, 0)
-	case detect.Latency:
-		return portable.Exp(max(level-usual, 0))
-	default:
-		return max(1-level/usual, 0)
+// getChangeSize returns, in the unit of a Limit, the change that gives level if it affects share of the observations.
+// It is infinite if none does.
+func (s *Series) getChangeSize(usual, level, share float64) (size float64) {
+	if share <= 0 {
+		return math.Inf(1)
 	}
+	switch size = max(s.getSign()*(level-usual), 0) / share; s.Kind {
+	case detect.Latency:
+		return portable.Exp(size)
+	case detect.Throughput:
+		size /= usual
+	default:
+	}
+	if size > 1 {
+		return math.Inf(1)
+	}
+	return size
 }

@@ -18,8 +18,8 @@ type comparison struct {
 	Options
 	*Series
 	sums changepoint.Series // sums[cell] adds the samples before cell.
-	// isAtUsualMix means that the samples are without the MixOffsets.
-	isAtUsualMix bool
+	// mixOffsets, if not nil, is the result of ComputeMixOffsets, which the samples are then without.
+	mixOffsets []float64
 }
 
 // reference is what a baseline shows.
@@ -27,6 +27,7 @@ type reference struct {
 	usual       float64
 	gross       float64
 	hasBaseline bool
+	usualCells  changepoint.Interval // A part of the baseline at the level of healthyQuantile.
 }
 
 // compareWindows returns the limit of all samples, and the clearest change of those or else of one host. Its Z is zero
@@ -81,9 +82,11 @@ func (c *comparison) compareWindows() (limit Limit, change Change) {
 	return limit, change
 }
 
-// confirmAtUsualMix returns change if it remains without the MixOffsets, and otherwise the change that does, if any.
+// confirmAtUsualMix returns change if it remains without the mixOffsets, and otherwise the change that does, if any.
 func (c *comparison) confirmAtUsualMix(change Change) Change {
-	c.isAtUsualMix = true
+	if c.mixOffsets = c.ComputeMixOffsets(); c.mixOffsets == nil {
+		return change
+	}
 	c.subtractMixOffsets(c.Samples)
 	if _, remainder := c.compareWindows(); remainder.Z == 0 || remainder.Host != change.Host {
 		return remainder
@@ -93,13 +96,13 @@ func (c *comparison) confirmAtUsualMix(change Change) Change {
 
 func (c *comparison) subtractMixOffsets(samples changepoint.Series) {
 	for cell := range samples {
-		samples[cell].Sum -= float64(c.MixOffsets[cell] * samples[cell].Weight)
+		samples[cell].Sum -= float64(c.mixOffsets[cell] * samples[cell].Weight)
 	}
 }
 
 // fillHostSamples assumes the mix of the service, because the rollups do not have the operations of each host.
 func (c *comparison) fillHostSamples(host HostSeries, samples changepoint.Series) {
-	if host.FillSamples(samples); c.isAtUsualMix {
+	if host.FillSamples(samples); c.mixOffsets != nil {
 		c.subtractMixOffsets(samples)
 	}
 }
@@ -141,6 +144,7 @@ func (c *comparison) sumCells(cells changepoint.Interval) changepoint.Sample {
 type block struct {
 	changepoint.Sample
 	seconds float64
+	cells   changepoint.Interval
 }
 
 // listBlocks divides the cells of baseline that have data, and sorts the result from the best level to the worst. It
@@ -158,6 +162,7 @@ func (c *comparison) listBlocks(samples, successShares changepoint.Series, basel
 		if sample := samples[cell]; sample.Weight > 0 && !isOutage {
 			open.Sum, open.Weight = open.Sum+sample.Sum, open.Weight+sample.Weight
 			open.seconds += c.Timeline.GetSeconds(cell)
+			open.cells = changepoint.Interval{First: cell, End: max(open.cells.End, cell+1)}
 		}
 		if open.Weight >= minWeight && open.seconds >= time.Minute.Seconds() {
 			blocks, open = append(blocks, open), block{}
@@ -185,25 +190,26 @@ func (c *comparison) measureReference(samples changepoint.Series, baseline chang
 	for _, b := range blocks {
 		total.Weight, total.seconds = total.Weight+b.Weight, total.seconds+b.seconds
 	}
-	findQuantile := func(quantile float64) float64 {
+	findQuantile := func(quantile float64) *block {
 		index := 0
 		for seconds := blocks[0].seconds; seconds < quantile*total.seconds; seconds += blocks[index].seconds {
 			index++
 		}
-		return blocks[index].GetLevel()
+		return &blocks[index]
 	}
-	usual := findQuantile(healthyQuantile)
+	healthy := findQuantile(healthyQuantile)
+	usual := healthy.GetLevel()
 	if c.Kind == detect.Failures {
-		usual = min(max(usual, 0), 1) // The MixOffsets can move a share out of its range.
+		usual = min(max(usual, 0), 1) // The mixOffsets can move a share out of its range.
 	} else if c.Kind == detect.Unavailable && usual == 0 {
 		usual = blocks[0].GetLevel() // No outage becomes usual by lasting.
 	}
 	level := usual
 	if c.Kind == detect.Throughput || c.Kind == detect.Lag {
-		usual, level = findQuantile(0.5), findQuantile(worstQuantile)
+		usual, level = findQuantile(0.5).GetLevel(), findQuantile(worstQuantile).GetLevel()
 	}
 	level = c.getWorstLevel(changepoint.Sample{Sum: level * total.Weight, Weight: total.Weight})
-	return reference{usual: usual, gross: c.getGrossLevel(level), hasBaseline: true}
+	return reference{usual: usual, gross: c.getGrossLevel(level), hasBaseline: true, usualCells: healthy.cells}
 }
 
 // iterateParts yields the parts of the current window that start in starts, and whether each is one that limits hold
@@ -215,9 +221,8 @@ func (c *comparison) iterateParts(starts changepoint.Interval) iter.Seq2[changep
 	return func(yield func(changepoint.Interval, bool) bool) {
 		for first := starts.First; first < starts.End; first++ {
 			rest := changepoint.Interval{First: first, End: current.End}
-			if c.IsOngoing {
-				isLasting := c.Kind != detect.Throughput &&
-					c.Timeline.GetDuration(rest) >= max(time.Minute, 2*c.Interval)
+			isLasting := c.Kind != detect.Throughput && c.isLasting(rest)
+			if c.IsOngoing || c.Timeline.GetDuration(rest) < minDuration {
 				if (first == current.First || isLasting) && !yield(rest, first == current.First) {
 					return
 				}
@@ -236,6 +241,11 @@ func (c *comparison) iterateParts(starts changepoint.Interval) iter.Seq2[changep
 	}
 }
 
+// isLasting reports whether cells are longer than a burst, and have more than one observation.
+func (c *comparison) isLasting(cells changepoint.Interval) bool {
+	return !cells.IsEmpty() && c.Timeline.GetDuration(cells) >= max(time.Minute, 2*c.Interval)
+}
+
 // widenLimit extends limit by the parts that start in starts.
 func (c *comparison) widenLimit(limit *Limit, r reference, starts changepoint.Interval) {
 	if !c.IsOfRequests || !r.hasBaseline {
@@ -250,12 +260,17 @@ func (c *comparison) widenLimit(limit *Limit, r reference, starts changepoint.In
 			return
 		}
 		needed := r.gross + float64(c.getSign()*changeZ*c.getStandardError(r.gross, sample.Weight))
-		detectable := math.Inf(1)
+		// The first observation of part can be of the time before it, which dilutes a change.
+		share := 1 - c.Interval.Seconds()/c.Timeline.GetDuration(part).Seconds()
+		measured, detectable := c.getChangeSize(r.usual, c.getWorstLevel(sample), share), math.Inf(1)
 		if c.Kind == detect.Latency || 0 < needed && (needed < 1 || c.Kind == detect.Throughput) {
 			level := c.getWorstLevel(changepoint.Sample{Sum: needed * sample.Weight, Weight: sample.Weight})
-			detectable = c.getChangeSize(r.usual, level)
+			detectable = c.getChangeSize(r.usual, level, share)
 		}
-		limit.Measured = max(limit.Measured, c.getChangeSize(r.usual, c.getWorstLevel(sample)))
+		if c.Kind != detect.Latency {
+			measured = min(measured, 1)
+		}
+		limit.Measured = max(limit.Measured, measured)
 		limit.Detectable = max(limit.Detectable, detectable)
 	}
 }
@@ -275,14 +290,31 @@ func (c *comparison) findChange(change *Change, r reference, starts changepoint.
 			c.IsOngoing && c.hasEnded(part, r) {
 			continue
 		}
-		*change = Change{
-			Kind: c.Kind, Signal: c.Signal, Name: c.Name, Times: c.Timeline.GetTimes(part), Unit: c.Unit,
-			Usual: r.usual, Current: sample.GetLevel(), HasBaseline: r.hasBaseline, Z: z,
-		}
-		if c.Kind == detect.Latency {
-			change.Usual, change.Current = portable.Exp(change.Usual), portable.Exp(change.Current)
+		if *change = c.newChange(part, r, z); c.Kind == detect.Throughput {
+			change.Routes = nil // The other requests can have stopped with the probes.
 		}
 	}
+}
+
+func (c *comparison) newChange(part changepoint.Interval, r reference, z float64) Change {
+	change := Change{
+		Kind: c.Kind, Signal: c.Signal, Name: c.Name, Times: c.Timeline.GetTimes(part), Unit: c.Unit,
+		Usual: r.usual, Current: c.sumCells(part).GetLevel(), HasBaseline: r.hasBaseline, Z: z,
+	}
+	measure := detect.MeasureRate
+	if c.Kind == detect.Latency {
+		change.Usual, change.Current = portable.Exp(change.Usual), portable.Exp(change.Current)
+		measure = detect.MeasureObservationMean
+	}
+	if c.CanHaveRoutes {
+		change.Routes = &detect.Symptom{
+			Shift: changepoint.Shift{
+				Cells: part, BaselineCells: r.usualCells, Baseline: change.Usual, Current: change.Current, Effect: 1,
+			},
+			Kind: c.Kind, Signal: c.Signal, Name: c.Name, Labels: c.Labels, Measure: measure, IntervalNanos: int64(c.Interval),
+		}
+	}
+	return change
 }
 
 // hasEnded reports whether the end of part, for at least 30 s, is clearly better than the whole and not grossly

@@ -30,7 +30,7 @@ func getLatencySample(spans summary.SpanCell) changepoint.Sample {
 	return sumLogMillis(spans.LevelSum, spans.Count)
 }
 
-// computeOffsets returns Series.MixOffsets. selectUsualSpans returns the spans that show the usual level of an
+// computeOffsets implements Series.ComputeMixOffsets. selectUsualSpans returns the spans that show the usual level of an
 // operation. Without any, that is the level of all requests.
 func (m *operationMix) computeOffsets(
 	getSample func(summary.SpanCell) changepoint.Sample, selectUsualSpans func(cells []summary.SpanCell) summary.SpanCell,

@@ -25,32 +25,59 @@ func ListLogSeries(rollups *summary.Summary, others []Series) []Series {
 	}}
 }
 
-// findPause returns the end of the current window if a throughput is zero there, unlike most of its baseline. Its Z is
-// zero otherwise.
+// findPause returns the longest time of the current window in which a throughput is zero, unlike most of its baseline.
+// With IsOngoing, that time must reach the end of the data. The Z of the result is zero if there is none.
 func (c *comparison) findPause() Change {
-	if c.Kind != detect.Throughput || !c.IsOngoing {
+	if c.Kind != detect.Throughput {
 		return Change{}
 	}
 	current := c.Timeline.GetCurrent()
-	cells := changepoint.Interval{First: current.End, End: current.End}
-	for cells.First > current.First && c.Samples[cells.First-1].Sum == 0 {
-		cells.First--
+	var cells, run changepoint.Interval
+	for cell := current.First; cell < current.End; cell++ {
+		switch sample := c.Samples[cell]; {
+		case sample.Sum > 0:
+			run = changepoint.Interval{}
+		case sample.Weight > 0 && run.IsEmpty():
+			run = changepoint.Interval{First: cell, End: cell + 1}
+		case sample.Weight > 0:
+			run.End = cell + 1
+		}
+		if c.IsOngoing || c.sumCells(run).Weight > c.sumCells(cells).Weight {
+			cells = run
+		}
 	}
-	for !cells.IsEmpty() && c.Samples[cells.End-1].Weight == 0 {
-		cells.End--
-	}
-	if cells.IsEmpty() || c.Timeline.GetDuration(cells) < max(time.Minute, 2*c.Interval) {
+	if !c.isLasting(cells) {
 		return Change{}
 	}
-	usual := c.measureReference(c.Samples, changepoint.Interval{End: current.First}).usual
-	z := math.Sqrt(c.getGrossLevel(usual) * c.sumCells(cells).Weight)
+	r := c.measureReference(c.Samples, changepoint.Interval{End: current.First})
+	z := math.Sqrt(c.getGrossLevel(r.usual) * c.sumCells(cells).Weight)
 	if z < changeZ {
 		return Change{}
 	}
-	return Change{
-		Kind: c.Kind, Signal: c.Signal, Name: c.Name, Times: c.Timeline.GetTimes(cells), Unit: c.Unit, Usual: usual,
-		HasBaseline: true, Z: z,
+	return c.newChange(cells, r, z)
+}
+
+// findPartialLoss returns the end of the current window if a throughput has fallen there by the ratio of
+// detect.LossTest from its least usual level. Demand follows the time of day, so the baseline must precede a window of
+// at most an hour. The Z of the result is zero otherwise.
+func (c *comparison) findPartialLoss() (loss Change) {
+	current, cells := c.Timeline.GetCurrent(), c.Timeline.Cells
+	if c.Kind != detect.Throughput || current.First == 0 || cells[current.First-1].End != cells[current.First].Start ||
+		c.Timeline.GetDuration(current) > time.Hour {
+		return Change{}
 	}
+	r := c.measureReference(c.Samples, changepoint.Interval{End: current.First})
+	leastUsual := detect.RateRatio * r.gross
+	r.gross = leastUsual / detect.LossTest.MinRatio
+	for part := current; c.isLasting(part); part.First++ {
+		if sample := c.sumCells(part); sample.Weight > 0 && sample.GetLevel() < r.gross {
+			z := (leastUsual - sample.GetLevel()) / c.getStandardError(leastUsual, sample.Weight)
+			if z >= max(changeZ, loss.Z) && (!c.IsOngoing || !c.hasEnded(part, r)) {
+				loss = c.newChange(part, r, z)
+			}
+		}
+	}
+	return loss
 }
 
 // hasReplacedSuccesses reports whether the good records of part have grossly fallen, and bad ones have replaced them. A
@@ -67,5 +94,5 @@ func (c *comparison) hasReplacedSuccesses(part changepoint.Interval) bool {
 	}
 	grossCount := usualCount * c.Timeline.GetDuration(part).Seconds() / c.Timeline.GetDuration(baseline).Seconds() /
 		detect.RateRatio
-	return current.Sum >= grossCount && grossCount-successCount >= boundZ*math.Sqrt(grossCount)
+	return current.Sum >= grossCount && grossCount-successCount >= changeZ*math.Sqrt(grossCount)
 }

@@ -67,8 +67,9 @@ func ListSpanSeries(options Options, rollups *summary.Summary) []Series {
 		operations: operations, requests: requests, timeline: timeline, current: timeline.GetCurrent(),
 		baseline: changepoint.Interval{First: min(firstCell, timeline.CurrentStart), End: timeline.CurrentStart},
 	}
-	failures.MixOffsets, latency.MixOffsets = mix.computeShareOffsets(getFailureSample), mix.computeLatencyOffsets()
-	rejections.MixOffsets = mix.computeShareOffsets(getRejectionSample)
+	failures.ComputeMixOffsets = func() []float64 { return mix.computeShareOffsets(getFailureSample) }
+	rejections.ComputeMixOffsets = func() []float64 { return mix.computeShareOffsets(getRejectionSample) }
+	latency.ComputeMixOffsets = mix.computeLatencyOffsets
 	failures.Hosts, latency.Hosts = listHostSeries(options, rollups, requests)
 	return []Series{failures, latency, throughput, rejections}
 }

@@ -38,15 +38,15 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 	failures := groupSymptom{Symptom: Symptom{Kind: Failures, Unit: UnitRatio}, groupCount: len(groups)}
 	latency := groupSymptom{Symptom: Symptom{Kind: Latency, Unit: UnitMillis}, groupCount: len(groups)}
 	test := newDurationTest(EstimateLevelVariance(d.Summary.Requests[:d.Timeline.CurrentStart]), GroupLatencyRatio)
-	test.BurstFactor, test.SlowDeviation = LongBurstFactor, test.SlowDeviation/2 // A process warms up, and all share most of the drift.
-	if shared := d.findRequestSymptom(Latency); shared != nil {                  // A delay of all groups dilutes that of one.
+	test.SlowDeviation /= 2                                     // All share most of the drift.
+	if shared := d.findRequestSymptom(Latency); shared != nil { // A delay of all groups dilutes that of one.
 		test.MinDifference *= max(shared.Baseline/shared.Current, 0.25)
 	}
 	for index := range groups {
 		if group := &groups[index]; group.Host+group.Version != "" &&
 			sumInstanceCells(group, d.Timeline.GetCurrent()).RequestCount > 0 {
-			d.addGroupShift(&failures, group, d.scanGroupFailures(group, d.limitSearch(FailureTest, len(groups))))
-			d.addGroupShift(&latency, group, d.scanGroupLatency(group, d.limitSearch(test, len(groups))))
+			d.addGroupShift(&failures, group, d.scanGroup(group, d.limitSearch(FailureTest, len(groups)), d.scanGroupFailures))
+			d.addGroupShift(&latency, group, d.scanGroup(group, d.limitSearch(test, len(groups)), d.scanGroupLatency))
 		}
 	}
 	for index := 0; index < len(groups) && !failures.IsSignificant(); index++ {
@@ -57,6 +57,23 @@ func (d *detector) examineGroups(groups []summary.Instance) {
 		d.canBeDueToProbes(&latency.Shift)
 	d.addGroupSymptom(&failures)
 	d.addGroupSymptom(&latency)
+}
+
+// scanGroup returns the result of scan for group, which has a current request. A process is slow or fails for longer
+// than a usual burst while it starts. That hypothesis does not apply to an ongoing shift of a minute or more, of a host
+// that has served the baseline, in a service without a rollout.
+func (d *detector) scanGroup(
+	group *summary.Instance, test changepoint.Test, scan func(*summary.Instance, changepoint.Test) changepoint.Shift,
+) changepoint.Shift {
+	test.BurstFactor = LongBurstFactor
+	shift := scan(group, test)
+	earlier := changepoint.Interval{First: findFirstRequest(group), End: shift.Cells.First}
+	if !shift.IsOngoing || len(d.findings.Rollouts) > 0 || earlier.IsEmpty() ||
+		min(d.Timeline.GetDuration(earlier), d.Timeline.GetDuration(shift.Cells)) < time.Minute {
+		return shift
+	}
+	test.BurstFactor = 1
+	return scan(group, test)
 }
 
 // findRequestSymptom returns the significant symptom of kind in all requests, or nil.
@@ -98,7 +115,6 @@ func (d *detector) scanGroupFailures(group *summary.Instance, test changepoint.T
 		return changepoint.Shift{}
 	}
 	firstCell := findFirstRequest(group)
-	test.BurstFactor = LongBurstFactor // A process fails requests while it starts or stops.
 	shares := d.fillSeries(func(cell int) (float64, float64) {
 		own, others := d.splitFailures(group, changepoint.Interval{First: cell, End: cell + 1})
 		if cell < firstCell {

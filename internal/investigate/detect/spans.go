@@ -163,11 +163,14 @@ func isLargeDelay(shift *changepoint.Shift) bool {
 // measureCallDelay returns a symptom that is provisional unless it is large, and either the requests
 // have slowed down with it, or the calls to other peers have not.
 func (d *detector) measureCallDelay(calls *stratum) Symptom {
-	symptom, shift := calls.Symptom, d.scanDurations(calls, degradedMillis/2, LatencyDrift)
+	// As for requests, degradedRatio suffices for a brief call.
+	usualMillis := getLevelMillis(sumField(calls.cells, changepoint.Interval{End: d.Timeline.CurrentStart}, getLevelSum).GetLevel())
+	floorMillis := min(degradedMillis/2, getDegradedMillis(usualMillis)-float64(latencyRatio*usualMillis))
+	symptom, shift := calls.Symptom, d.scanDurations(calls, floorMillis, LatencyDrift)
 	symptom.Kind, symptom.Unit, symptom.IsProvisional, symptom.Shift = Latency, UnitMillis, true, shift
 	if isLargeDelay(&shift) {
 		if d.areOtherCallsSteady(calls, &shift) { // They share most of the drift.
-			symptom.IsProvisional, shift = false, d.scanDurations(calls, degradedMillis/2, LatencyDrift/2)
+			symptom.IsProvisional, shift = false, d.scanDurations(calls, floorMillis, LatencyDrift/2)
 		}
 		for _, requests := range d.findings.Symptoms {
 			if requests.Kind == Latency && !requests.IsOutbound && requests.IsSignificant() && shift.IsSignificant() &&

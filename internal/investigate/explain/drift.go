@@ -6,6 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/portable"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // Latencies, rates and unlimited resources drift in healthy services, and a short history understates how far. The
@@ -28,13 +29,10 @@ func canAllBeDrift(scope *localize.Scope, incidents []*Incident) bool {
 // weighDrift returns the probability that i is not the clearest drift in scope.
 func (i *Incident) weighDrift(scope *localize.Scope) float64 {
 	best, first := i.Mechanisms[0], i.Links[0]
-	const maxSpanRatio = 5 // The mean in a metric has no such limit, because one request can raise it.
-	canDrift := first.Kind == detect.Latency && (!first.IsTraceable() || first.Current < maxSpanRatio*first.Baseline) ||
-		first.Kind == detect.Throughput || first.Kind == detect.ErrorLogs || first.Kind == detect.Saturation && first.Limit == 0
 	// The logs and metrics of a few instances differ by chance too, so only the attributes of spans count.
 	isCorroborated := best.Separator != nil && len(i.CallPaths) > 0 || best.Rollout != nil ||
 		slices.ContainsFunc(i.Links, func(link localize.Link) bool { return link.Kind != first.Kind && !link.IsProvisional })
-	if !canDrift || isCorroborated {
+	if !canDrift(first.Symptom) || isCorroborated {
 		return 1
 	}
 	return computeProbabilities((i.findMaxEvidence()-computeDriftThreshold(scope))/tailScale, 0)[0]
@@ -45,4 +43,23 @@ func (i *Incident) findMaxEvidence() (evidence float64) {
 		evidence = max(evidence, link.Evidence)
 	}
 	return evidence
+}
+
+// canDrift reports whether healthy services have changes of the kind and the size of symptom.
+func canDrift(symptom *detect.Symptom) bool {
+	const maxSpanRatio = 5 // The mean in a metric has no such limit, because one request can raise it.
+	return symptom.Kind == detect.Latency && (!symptom.IsTraceable() || symptom.Current < maxSpanRatio*symptom.Baseline) ||
+		symptom.Kind == detect.Throughput || symptom.Kind == detect.ErrorLogs ||
+		symptom.Kind == detect.Saturation && symptom.Limit == 0
+}
+
+// IsUsualDrift reports whether scope is large, and symptom has less evidence than its clearest drift is expected to.
+// Spans measure each request, so a symptom of theirs must also be within chance.
+func IsUsualDrift(scope *localize.Scope, symptom *detect.Symptom) bool {
+	maxEvidence := computeDriftThreshold(scope)
+	if symptom.Signal == model.Traces {
+		maxEvidence = detect.ComputeMinEvidence(len(scope.Services))
+	}
+	return len(scope.Services) > calibratedScopeSize && canDrift(symptom) && !symptom.IsSilence() &&
+		symptom.Evidence < maxEvidence
 }

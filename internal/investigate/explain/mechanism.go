@@ -110,8 +110,7 @@ func (m *Mechanism) blamesValue() bool {
 // itself at fault, in any service that uses it. Any other attribute of a request only selects the requests that
 // m.Service handles badly, so that fault spreads only along calls.
 func (m *Mechanism) canAffect(scope *localize.Scope, service string) bool {
-	return m.Separator.IsResource || m.Separator.Class != semconv.KeyOther ||
-		scope.Graph.FindPath(service, m.Service) != nil || scope.Graph.FindPath(m.Service, service) != nil
+	return m.Separator.IsResource || m.Separator.Class != semconv.KeyOther || hasCallPath(scope, service, m.Service)
 }
 
 // isSeparateFault reports whether m blames an attribute of requests, and traces show that both its service and that of
@@ -135,18 +134,33 @@ func ChooseMechanisms(scope *localize.Scope, incidents []*Incident) {
 	}
 	for _, incident := range incidents {
 		for _, mechanism := range incident.Mechanisms {
-			locationCount := 1.0
-			for _, other := range incidents {
-				if other != incident && incident.permitsSharing(mechanism) &&
-					other.permitsSharing(other.findSharedMechanism(scope, mechanism)) {
-					locationCount++
-				}
-			}
-			mechanism.Features[parameters.SharedServices] = portable.Log(locationCount)
+			mechanism.Features[parameters.SharedServices] = portable.Log(incident.countSharingLocations(scope, mechanism, incidents))
 		}
 		incident.Mechanisms = rankMechanisms(incident.Mechanisms)
 		incident.chooseTriggers(scope)
 	}
+}
+
+// countSharingLocations returns the number of incidents, including i, that the value of mechanism can explain. Most
+// services have instances in each zone, so the healthy ones are evidence against a zone: the incidents without a call
+// path to or from i count only by their share of the scope.
+func (i *Incident) countSharingLocations(scope *localize.Scope, mechanism *Mechanism, incidents []*Incident) float64 {
+	count, unrelatedCount := 1.0, 0.0
+	for _, other := range incidents {
+		switch {
+		case other == i || !i.permitsSharing(mechanism) || !other.permitsSharing(other.findSharedMechanism(scope, mechanism)):
+		case mechanism.Separator.Class == semconv.KeyZone && !hasCallPath(scope, i.Service, other.Service):
+			unrelatedCount++
+		default:
+			count++
+		}
+	}
+	return count + float64(unrelatedCount*min((count+unrelatedCount)/float64(min(len(scope.Services), maxContendingCount)), 1))
+}
+
+// hasCallPath reports whether one of two services calls the other, directly or not.
+func hasCallPath(scope *localize.Scope, first, second string) bool {
+	return scope.Graph.FindPath(first, second) != nil || scope.Graph.FindPath(second, first) != nil
 }
 
 // maxSharedDeficit is the deviance by which a value can separate worse than the best one, and still count as shared.

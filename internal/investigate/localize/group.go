@@ -134,8 +134,8 @@ func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
 			lowestRate = min(lowestRate, rate)
 		}
 	}
-	if group.Symptoms[0].IsProvisional {
-		maxSpanCount /= 2 // Most of these are noise.
+	if isLikelyNoise(group.Symptoms[0]) {
+		maxSpanCount /= 2
 	}
 	group.maxSpanCount = maxSpanCount
 	lead, spanRate := group.Symptoms[0], s.SumRates(model.Traces, group.Services...)
@@ -157,7 +157,7 @@ func (s *Scope) sizeSample(group *Group, maxSpanCount float64) {
 func (s *Scope) EnlargeSample(group Group, callPaths []*CallPath) (_ Group, isNeeded bool) {
 	const growthFactor = 4
 	lead := group.Symptoms[0]
-	if lead.IsProvisional || slices.ContainsFunc(callPaths, func(callPath *CallPath) bool {
+	if isLikelyNoise(lead) || slices.ContainsFunc(callPaths, func(callPath *CallPath) bool {
 		return isSameDegradation(callPath.Symptom, lead)
 	}) {
 		return group, false
@@ -191,4 +191,9 @@ func (s *Scope) listSampledServices(services []string) (sampledServices []string
 		}
 	}
 	return sampledServices
+}
+
+// isLikelyNoise reports whether symptom is provisional, and would not be beyond chance in a scope of one service.
+func isLikelyNoise(symptom *detect.Symptom) bool {
+	return symptom.IsProvisional && symptom.Evidence < detect.ComputeMinEvidence(1)
 }

@@ -63,6 +63,9 @@ func (a *Analysis) addUndecidedChanges() {
 			continue
 		}
 		gap := describeGrossChange(result.Service, result.Pauses[0]) + " That can be a pause or an outage."
+		if result.Pauses[0].Current > 0 {
+			gap = describeGrossChange(result.Service, result.Pauses[0]) + " That can be less demand or a partial outage."
+		}
 		if result.Service == a.Scope.Root {
 			a.Omissions = append(a.Omissions, gap)
 		} else {
@@ -126,26 +129,29 @@ func (a *Analysis) describeLimits() (text string) {
 	}
 	var clauses []string
 	for index, limit := range typical.Limits {
-		if limit != (bounds.Limit{}) {
+		if limit != (bounds.Limit{}) && limit.Measured <= maxLatencyRatio {
 			clauses = append(clauses, formatLimit(bounds.LimitKinds[index], limit.Measured))
 		}
 	}
 	text = fmt.Sprintf(" %s had at most %s. The smallest detectable change", typical.Service,
 		joinClauses(clauses, "and"))
+	extent := " Those limits are for the sum of all requests in the whole window."
 	if a.Current.End-a.Current.Start > int64(bounds.MinChangeDuration) {
 		text += fmt.Sprintf(" of %d minutes", bounds.MinChangeDuration/time.Minute)
+		extent = " Those limits are for the sum of all requests."
 	}
 	text += " was " + formatDetectableChange(typical) + " there"
 	if len(a.Scope.Services) > 1 && knownCount > 0 {
 		text += fmt.Sprintf(", and at most %s in %d of the %d services", formatDetectableChange(&worst), knownCount,
 			len(a.Scope.Services))
 	}
-	return text + "."
+	return text + "." + extent
 }
 
-// isUnknown is also true for a ratio of latencies that no timeout permits.
+// maxLatencyRatio is above what any timeout permits.
+const maxLatencyRatio = 1000
+
 func isUnknown(limit bounds.Limit) bool {
-	const maxLatencyRatio = 1000
 	return limit.Detectable == 0 || limit.Detectable > maxLatencyRatio
 }
 

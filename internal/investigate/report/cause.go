@@ -257,11 +257,19 @@ func (p *CausePlan) describeAlternative() string {
 	}
 }
 
-// isRefuted reports whether only a sample supports the cause, and all records together are no worse than before.
+// isRefuted reports whether all records of the origin together are no worse than before, and either only a sample
+// supports the cause, or it is a slow dependency as a whole. Requests also get slower by calling one more often.
 func (p *CausePlan) isRefuted() bool {
+	d := p.diagnosis
 	figure, clause := p.fault[0].evaluate()
-	return p.diagnosis.IsProvisional() && len(p.diagnosis.CallPaths) > 0 && clause != "" &&
-		figure.Current <= figure.Baseline
+	if len(d.CallPaths) == 0 || clause == "" {
+		return false
+	}
+	if d.Kind == attribution.KindDependency && d.CallPaths[0].Type == localize.OriginDependency &&
+		d.CallPaths[0].Kind == detect.Latency && figure.Unit == detect.UnitMillis && d.Separator == nil && d.Shared == nil {
+		return figure.Current <= (1+detect.LatencyDrift)*figure.Baseline
+	}
+	return d.IsProvisional() && figure.Current <= figure.Baseline
 }
 
 func (p *CausePlan) listEvidence(snapshotID string) (evidence []Evidence, _ error) {

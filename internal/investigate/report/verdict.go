@@ -59,10 +59,11 @@ func (a *Analysis) BuildResult() (*Result, error) {
 		if err != nil {
 			return nil, err
 		}
-		if plan.isRefuted() {
+		isRefuted := plan.isRefuted()
+		if isRefuted && plan.diagnosis.IsProvisional() {
 			continue
 		}
-		if len(cause.Evidence) == 0 {
+		if isRefuted || len(cause.Evidence) == 0 {
 			a.Unexplained = append(a.Unexplained, plan.impactSymptom)
 			continue
 		}

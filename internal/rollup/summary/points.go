@@ -28,6 +28,7 @@ type metricDescription struct {
 	kind       pointKind
 	key        []byte // Without labels.
 	descriptor []byte
+	earlier    *metricDescription // That for WithSentPoints, or nil if it is the same.
 }
 
 var metricDescriptions = block.NewParseCache(16<<20, describeMetric)
@@ -50,8 +51,21 @@ func describeMetric(encodedDescriptor []byte) *metricDescription {
 	if metric.Class == semconv.ClassRestarts && kind == gaugePoint {
 		metric.Instrument, kind = semconv.Counter, cumulativePoint
 	}
+	var earlier *metricDescription
+	if former := metric; metric.ClassIn050 != metric.Class {
+		former.Class = metric.ClassIn050
+		earlier = &metricDescription{
+			former, kind, appendMetricKey(nil, &former, descriptor.Name, descriptor.Unit), encodedDescriptor, nil,
+		}
+	}
 	key := appendMetricKey(nil, &metric, descriptor.Name, descriptor.Unit)
-	return &metricDescription{metric, kind, key, encodedDescriptor}
+	return &metricDescription{metric, kind, key, encodedDescriptor, earlier}
+}
+
+// IsReclassified reports whether WithSentPoints changes the class of an encoded series.
+func IsReclassified(series []byte) bool {
+	descriptor, _ := block.SplitSeries(series)
+	return metricDescriptions.Get(descriptor).earlier != nil
 }
 
 // seriesDescription is what the points of one series share.
@@ -186,6 +200,9 @@ func (b *builder) parseSeries(data []byte) seriesDescription {
 		b.lastMetric = metricDescriptions.Get(descriptor)
 	}
 	metric := b.lastMetric
+	if b.tables&WithSentPoints != 0 && metric.earlier != nil {
+		metric = metric.earlier
+	}
 	// Only a counter of unknown meaning can belong to HealthMetrics because of a label.
 	if b.tables&Metrics == 0 && !metric.IsHealth() &&
 		(metric.Class != semconv.ClassUnknown || metric.Instrument != semconv.Counter) {

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/bounds"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -20,8 +21,8 @@ func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) 
 	for _, f := range d.families {
 		addSeries := func(kind detect.Kind, unit string, samples changepoint.Series) *bounds.Series {
 			result = append(result, bounds.Series{
-				Kind: kind, Signal: model.Metrics, Name: f.name, Unit: unit, Samples: slices.Clone(samples),
-				Interval: d.getInterval(f), IsOfRequests: f == d.trafficFamily && kind != detect.Rejections,
+				Kind: kind, Signal: model.Metrics, Name: f.name, Labels: f.labels, Unit: unit, Samples: slices.Clone(samples),
+				Interval: d.getPointInterval(f), IsOfRequests: f == d.trafficFamily && kind != detect.Rejections,
 			})
 			return &result[len(result)-1]
 		}
@@ -37,6 +38,7 @@ func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) 
 		case f.Class == semconv.ClassLatency:
 			latency := addSeries(detect.Latency, f.unit, d.buildLogarithms(f))
 			latency.UnitVariance, latency.IsOfRequests = getLatencyTest(f).UnitVariance, f.IsRequest && f.Quantile == 0
+			latency.CanHaveRoutes = f.Instrument != semconv.Gauge
 			latency.SuccessShares = slices.Clone(d.buildSuccessShares(f))
 			if f.IsTime && f.Scale > 0 {
 				latency.Unit, latency.MinRise = detect.UnitMillis, bounds.MinLatencyRiseMillis
@@ -51,18 +53,44 @@ func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) 
 				return min(f.countEvents(cell), d.traffic[cell].Sum), d.traffic[cell].Sum
 			})).CanBeHarmless = true
 		}
-		if f.IsRequest && f.Instrument != semconv.Gauge && f.hasOutcome(semconv.OutcomeFailed) {
-			addSeries(detect.Failures, detect.UnitRatio, d.buildShares(f, semconv.OutcomeFailed))
+		if f.IsRequest && f.Instrument != semconv.Gauge && (len(f.outcomeKeys) > 0 || f.hasOutcome(semconv.OutcomeFailed)) {
+			failures := addSeries(detect.Failures, detect.UnitRatio, d.buildShares(f, semconv.OutcomeFailed))
+			// A counter by outcome can accompany a histogram of the same requests.
+			failures.IsOfRequests = !f.IsClient && d.traffic != nil && 2*f.countAllEvents() > d.trafficFamily.countAllEvents()
 		}
 		if f.IsRequest && f.Instrument != semconv.Gauge && f.hasOutcome(semconv.OutcomeRejected) {
 			addSeries(detect.Rejections, detect.UnitRatio, d.buildShares(f, semconv.OutcomeRejected)).CanBeHarmless = true
 		}
-		// A scale-out lowers the mean of a gauge.
-		if f == d.trafficFamily && f.Instrument != semconv.Gauge {
+		if f == d.trafficFamily && f.Instrument == semconv.Gauge {
+			addSeries(detect.Throughput, detect.UnitPerSecond, d.buildGaugeTotals(f))
+		} else if f == d.trafficFamily {
 			cycle := getCycle(d.getInterval(f))
 			addSeries(detect.Throughput, detect.UnitPerSecond, d.weighKnownIncreases(f, d.averageOverCycle(d.traffic,
-				cycle), cycle))
+				cycle), cycle)).CanHaveRoutes = true
 		}
 	}
 	return result
+}
+
+// getPointInterval is getInterval, but not the length of the long cells that have several points of a gauge.
+func (d *detector) getPointInterval(f *family) time.Duration {
+	interval, current := d.getInterval(f), d.timeline.GetCurrent()
+	if f.Instrument != semconv.Gauge {
+		return interval
+	}
+	return min(interval, max(time.Minute, d.timeline.GetDuration(current)/time.Duration(max(f.sumCells(current).Count, 1))))
+}
+
+// buildGaugeTotals returns the rates of the gauge f in proportion to the sum of its points, which a scale-out does not
+// lower. Their level is that of one instance at the mean number of instances.
+func (d *detector) buildGaugeTotals(f *family) changepoint.Series {
+	all := changepoint.Interval{End: len(d.traffic)}
+	if f.Statistic == semconv.StatisticCount {
+		return d.traffic
+	}
+	total := f.sumCells(all)
+	secondsPerPoint := d.traffic.Sum(all).Weight / float64(total.Count)
+	return d.buildSeries(func(cell int) (sum, weight float64) {
+		return f.countEvents(cell) * secondsPerPoint, d.traffic[cell].Weight
+	})
 }

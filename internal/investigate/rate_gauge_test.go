@@ -1,0 +1,51 @@
+package investigate
+
+import (
+	"math"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestAGaugeThatIsNamedAsARateShowsALoss(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"requests_per_second", "http.requests.per_sec"} {
+		for _, testCase := range []struct {
+			laterRate      float64
+			laterHostCount int
+			expected       string
+		}{{6, 2, paymentsLoss}, {20, 2, ""}, {20, 8, ""}, {80, 2, ""}} {
+			data := newTelemetry()
+			for seconds := -1799.0; seconds < 0; seconds += 15 {
+				hostCount := selectValue(seconds > -400, testCase.laterHostCount, 2)
+				count := 15 * newStep(-400, 20, testCase.laterRate)(seconds) / float64(hostCount)
+				for index := range hostCount {
+					data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds,
+						blocktest.Row{"name": name, "value": (count + math.Sqrt(count)*data.NormFloat64()) / 15})
+				}
+			}
+			checkCauses(t, data.analyzeAt(t, 0, Request{Service: "payments"}), testCase.expected)
+		}
+	}
+}
+
+func TestAPartialLossInACounterIsNotHealthyUnlessItIsOfProbes(t *testing.T) {
+	t.Parallel()
+	for _, lostRoute := range []string{"/pay", "/healthz"} {
+		data := newTelemetry()
+		data.addHealthyServices(3, -900)
+		for _, route := range []string{"/pay", "/healthz"} {
+			labels := blocktest.Row{"name": "http_requests_total", "attr.code": "200", "attr.handler": route}
+			data.addCounter(testInstance{service: "payments"}, -900, labels, func(seconds float64) float64 {
+				mean := selectValue(route == lostRoute, newStep(-70, 200, 80)(seconds), 20)
+				return mean + math.Sqrt(mean)*data.NormFloat64()
+			})
+		}
+		result := data.analyze(t, Request{Service: "payments"})
+		if (result.Verdict == report.VerdictNoAnomaly) != (lostRoute == "/healthz") {
+			t.Errorf("lost_route=%s: summary=%q, expected no_anomaly only for the probes", lostRoute, result.Summary)
+		}
+	}
+}
