@@ -6,6 +6,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
+- [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
@@ -303,6 +304,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The last scrape was not examined](investigation-last-scrape-ignored.md)
 - [Late records became a cause](investigation-late-signal-false-cause.md)
 - [The records that had arrived were a cause](investigation-late-subset-is-cause.md)
+- [The stated limits did not hold for sparse metrics](investigation-limit-ignores-interval.md)
 - [Two limits gave no_anomaly without a gap](investigation-limits-without-gap.md)
 - [Turning debug logs off was a cause](investigation-log-level-change.md)
 - [A long window diluted an outage, with and without the index](investigation-long-window-dilutes-outage.md)
@@ -325,6 +327,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Periodic backlogs and memory were causes](investigation-periodic-load.md)
 - [An error flood of a quiet service gave no_anomaly](investigation-quiet-service-error-flood.md)
 - [Symptoms in raw records were searched in the last hour only](investigation-raw-reads-end-after-an-hour.md)
+- [A recent fault of one host gave `no_anomaly` among thousands of services](investigation-recent-fault-of-one-host.md)
 - [A service was slow after an outage that failed fast](investigation-recovered-service-is-slow.md)
 - [The end of an outage was blamed as traffic](investigation-recovery-is-traffic.md)
 - [A recurring total outage was `no_anomaly` unless it had a 5xx status](investigation-recurring-outage-is-no-anomaly.md)

@@ -8,6 +8,7 @@ Status: limit
 
 **Cause.** A worker that pauses gives the same data, and most fleets have one.
 
-**Fix.** With default windows `gaps` states the doubt, and a request about that service is `inconclusive`. Given windows have no such gap yet.
+**Fix.** `gaps` states the doubt, and a request about that service is `inconclusive`. With default windows that is for a stop that goes on, and in a given
+window for its longest one. It has no cost.
 
-**Test.** `TestKnownBugARecurringStopInAFleetIsNoCause`, `TestARecurringStopIsADoubt`.
+**Test.** `TestKnownBugARecurringStopInAFleetIsNoCause`, `TestARecurringStopIsADoubt`, `TestARecurringStopInAGivenWindowIsADoubt`.
