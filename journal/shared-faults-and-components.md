@@ -40,7 +40,7 @@ families, so expect less on other data.
 - **A slow span was first one above its baseline's 90th percentile.** Real machines are busy, and all spans gain milliseconds. Two public controls
   became faults of the network, and a database that was 50 times slower was absorbed by one. A slow span now needs 10 to 25 ms more, and must be nearer to the fault than to its median.
 - **Dividing lost calls by the deficits alone** turned a DNS failure of 6% of all calls into the fault of a zone: at that share the deficits are noise.
-  They now count by their ratio of signal to noise. The price is that a dead node with few lost calls can be reported as a fault of all calls.
+  They now count by their ratio of signal to noise. A [dead node with few lost calls](bugs/investigation-dead-node-with-few-calls.md) is found by its servers without any call.
 - **Two bad instances share a zone in one case of three.** With twelve simultaneous faults that merged two of them. The requests of a zone now need three services.
 - **Slow calls were expected to show a locked database.** A blocked statement has no span until it ends, so in a recording of PostgreSQL the spans were those
   of a leak. Only the database's own log and lock metrics tell them apart.

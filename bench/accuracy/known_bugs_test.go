@@ -55,7 +55,6 @@ func TestFixedBugsOfGeneratedCases(t *testing.T) {
 func TestKnownBugsOfGeneratedCases(t *testing.T) {
 	t.Parallel()
 	knownbugtest.ExpectFailure(t, "investigation_costlier_customer", gradeCase(t, "triggers", "costlier_requests", 6, score.Mechanism, 1))
-	knownbugtest.ExpectFailure(t, "investigation_dead_node_with_few_calls", gradeCase(t, "cluster", "cluster_outage", 22, score.Top1, 1))
 	knownbugtest.ExpectFailure(t, "investigation_partial_loss_in_metrics", gradeCase(t, "families", "recent_loss_in_sparse_points", 102, score.Top1, 1))
 	knownbugtest.ExpectFailure(t, "investigation_release_drops_calls", gradeCase(t, "families", "release_drops_calls", 103, score.Top1, 1))
 	knownbugtest.ExpectFailure(t, "investigation_drift_in_large_fleet", gradeCase(t, "large", "services_400", 11028, score.FalseCause, 0))

@@ -335,12 +335,11 @@ func selectProducers(consumers []*callgraph.Span, delayNanos int64) (filters []q
 
 // findProducerServices searches all services for the producers of the first of consumers.
 func (r reader) findProducerServices(ctx context.Context, consumers []*callgraph.Span) (services []string, _ error) {
-	const probeCount = 16
 	for _, delayNanos := range [...]int64{10 * second, 5 * minute} {
 		if len(services) > 0 || len(consumers) == 0 {
 			break
 		}
-		filters, times := selectProducers(consumers[:min(len(consumers), probeCount)], delayNanos)
+		filters, times := selectProducers(selectProbes(consumers), delayNanos)
 		rows, err := r.queryOwner(ctx, consumers[0].Service, setTimes(query.Request{
 			Signal: model.Traces, Filter: filters, GroupBy: []string{"service"},
 			Aggregates: []query.Aggregate{{Op: query.OpCount}},

@@ -10,6 +10,7 @@ healthy topic.
 **Cause.** All messages of a consumer were pooled.
 
 **Fix.** The delays of each operation and each host are scanned too, and the quoted message is a delayed one. Topics that share a span name, and partitions
-of one host, are still pooled.
+of one host, are still pooled. In a large tenant, the producers were searched for only the first 16 messages, which could lack a topic, so each operation
+now has a probe.
 
-**Test.** `TestTheBacklogOfOneTopicIsFound`.
+**Test.** `TestTheBacklogOfOneTopicIsFound` and `TestTheProducerOfARareTopicIsFoundInALargeTenant`.

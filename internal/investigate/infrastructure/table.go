@@ -10,6 +10,7 @@ package infrastructure
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -18,6 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -183,9 +185,26 @@ func classifyCallee(span *localize.ResolvedSpan) CalleeClass {
 	}
 }
 
+// findIdleServers returns the servers that no call has reached, and the probability that the lostCount of all callCount
+// calls were those to some of them, instead of a share of the calls to each server.
+func (g *group) findIdleServers(callCount, lostCount float64) (idleServers []int, downProbability float64) {
+	idleServers = slices.DeleteFunc(slices.Clone(g.servers), func(server int) bool {
+		return slices.ContainsFunc(g.cells, func(c cell) bool { return c.server == server && c.Weight > 0 })
+	})
+	if lostCount == 0 || len(idleServers) == 0 || len(idleServers) == len(g.servers) {
+		return nil, 0
+	}
+	// If downCount servers are down, each call goes to any server alike. Otherwise it is first lost with lostShare.
+	serverCount, lostShare := float64(len(g.servers)), lostCount/callCount
+	downCount := min(max(math.Round(lostShare*serverCount), 1), float64(len(idleServers)))
+	logOdds := float64(lostCount*portable.Log(downCount/serverCount/lostShare)) -
+		float64((callCount-lostCount)*portable.Log(1-lostShare)) - float64(downCount*portable.Log(serverCount/downCount))
+	return idleServers, 1 / (1 + portable.Exp(-logOdds))
+}
+
 // assignLostCalls divides the failed calls that reached no handler among the servers, by the number of calls that each
 // lacks from an even share of those of the client. The less that number can exceed its noise, the more it divides them
-// like the calls that have arrived.
+// like the calls that have arrived. As far as the servers without any call are likely to be down, they get them instead.
 func (g *group) assignLostCalls() {
 	var totalCount, totalLostCount float64
 	counts := map[int]float64{}
@@ -195,6 +214,7 @@ func (g *group) assignLostCalls() {
 		}
 	}
 	reliability := totalLostCount / (totalLostCount + totalCount/totalLostCount)
+	idleServers, downProbability := g.findIdleServers(totalCount, totalLostCount)
 	for _, client := range slices.Sorted(maps.Keys(counts)) {
 		index, hasLostCalls := g.cellIndexes[ends{client: client}]
 		if !hasLostCalls || len(g.servers) == 0 {
@@ -212,6 +232,9 @@ func (g *group) assignLostCalls() {
 		for position, server := range g.servers {
 			share := reliability*max(counts[client]/serverCount-arrivedCounts[position], 0)/totalDeficit +
 				(1-reliability)*(arrivedCounts[position]+1)/(counts[client]-lostCount+serverCount)
+			if share = float64(share * (1 - downProbability)); slices.Contains(idleServers, server) {
+				share += downProbability / float64(len(idleServers))
+			}
 			count := float64(lostCount * share)
 			g.addRecords(ends{client, server}, changepoint.Sample{Sum: count, Weight: count})
 		}
