@@ -67,5 +67,4 @@ New batches pay nothing, except within the times of a lost index or a restore.
 - Records without a time cannot be found once the index with their arrival time is lost.
 - A record without a time that a resend has stored again is doubled by the next, if only the index of that resend is lost, and a merge or a restore has since
   raised the epoch of the first.
-- A label that an erasure has masked in the stored point, and a rule in the resent one, has two hashes, so the point is stored again. So is one that two
-  different rules have masked, and, after a restore, an erased one that a former rule selects.
+- A label that two different rules have masked has two hashes, so the point is stored again. So is one that an erasure has masked, once that has left the catalog's bounded list.

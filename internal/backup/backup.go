@@ -49,6 +49,8 @@ type Catalog interface {
 type Service struct {
 	// WarmAge is the age at which parts become cold. It must not change after the first call.
 	WarmAge time.Duration
+	// OnMissingObjects, if set before the first call, is called when a backup lacks objects of parts with files.
+	OnMissingObjects func()
 
 	catalog      Catalog
 	shards       Shards

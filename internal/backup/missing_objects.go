@@ -85,6 +85,9 @@ func (s *Service) checkOwnObjects(ctx context.Context, parts []*catalog.Part) er
 		return err
 	}
 	if len(missing) > 0 {
+		if s.OnMissingObjects != nil {
+			s.OnMissingObjects()
+		}
 		return model.Errorf(model.CodeUnavailable, "the bucket lacks at least object_count=%d of the backup whose parts "+
 			"have files, such as key=%s; the nodes upload those again, so see `epochstore admin status`, and back up later",
 			len(missing), bucket.GetObjectKey(bucket.GetObjectID(missing[0])))

@@ -127,10 +127,11 @@ func TestAcceptedLossCoversNoObjectOfAPartWithFiles(t *testing.T) {
 	c := newPointCluster(t, objects, 1)
 	c.lookupLimit = defaultLookupLimit
 	requireSuccess(t, objects.EnsureMarker(t.Context(), fmt.Sprintf(bucket.AcceptLossKeyFormat, 1)))
-	id := c.flushEntry().ID
+	id, isReported := c.flushEntry().ID, false
+	c.OnMissingObjects = func() { isReported = true }
 	c.uploadPart(c.state.GetPart(id))
-	if _, err := c.WriteNow(t.Context()); !model.HasCode(err, model.CodeUnavailable) {
-		t.Errorf("error=%v while the part has files, expected code=%s", err, model.CodeUnavailable)
+	if _, err := c.WriteNow(t.Context()); !model.HasCode(err, model.CodeUnavailable) || !isReported {
+		t.Errorf("error=%v is_reported=%t while the part has files, expected code=%s", err, isReported, model.CodeUnavailable)
 	}
 	coldPart := *c.state.GetPart(id)
 	coldPart.Locations = slices.DeleteFunc(slices.Clone(coldPart.Locations), func(location catalog.Location) bool {

@@ -25,6 +25,9 @@ type BackupMetadata struct {
 	UnleasedSpreadTime int64 `cbor:",omitempty"`
 
 	Redactions map[string]*Redaction `cbor:",omitempty"`
+
+	ErasedTimes    ErasedTimes `cbor:",omitempty"`
+	HasErasedTimes bool        `cbor:",omitempty"` // False before model.Version060.
 }
 
 // Sharding is the shard count with which batches were routed until about EndTime, in Unix nanoseconds. That is zero
@@ -36,12 +39,16 @@ type Sharding struct {
 
 // getBackupMetadata needs a RestorePoint.
 func (s *scalars) getBackupMetadata() BackupMetadata {
-	return BackupMetadata{
+	metadata := BackupMetadata{
 		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
 		ExpiredThrough: s.ExpiredThrough, ExpiredTimes: s.listExpiredTimes(), UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
 		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, UnleasedSpreadTime: s.UnleasedSpreadTime, RuleFiles: s.RuleFiles,
 		Erasures: s.listInterruptedErasures(), Redactions: s.Redactions, LostIndexes: s.LostIndexes,
 	}
+	if s.ClusterVersion >= model.Version060 {
+		metadata.ErasedTimes, metadata.HasErasedTimes = s.listErasedTimes(), true
+	}
+	return metadata
 }
 
 func (c *contents) getImportTime() int64 {

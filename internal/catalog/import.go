@@ -91,6 +91,7 @@ func (c *contents) importParts(command *ImportCommand) error {
 	isIndexed := len(chunks)+len(command.Parts) == 0 && c.ClusterVersion >= model.Version050
 	c.Erasures = slices.Concat(command.Erasures, c.Erasures)
 	c.Backups.IssuedCopies.addRanges(command.IssuedCopies...)
+	c.importErasedTimes(command.Metadata)
 	if command.Metadata != nil {
 		c.importMetadata(command.Metadata)
 		c.Backups.RequiresPoint, c.Backups.UnfinishedImport = true, command.File

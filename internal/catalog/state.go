@@ -71,6 +71,7 @@ type scalars struct {
 	Losses         []Loss                  `cbor:",omitempty"` // An update replaces the slice.
 	Recoveries     []recovery              `cbor:",omitempty"` // An update replaces the slice.
 	LostIndexes    []LostIndex             `cbor:",omitempty"` // An update replaces the slice.
+	ErasedTimes    ErasedTimes             `cbor:",omitempty"` // An update replaces the map.
 	AbsenceChanges []absenceChange         `cbor:",omitempty"`
 	StagedImport   *stagedImport           `cbor:",omitempty"`
 

@@ -33,7 +33,7 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.RestorePoint.needsVersion060() || c.Import != nil && len(c.Import.Erasures)+len(c.Import.IssuedCopies) > 0 {
 		return model.Version060
 	}
-	if c.Import != nil && c.Import.Metadata != nil && len(c.Import.Metadata.LostIndexes) > 0 {
+	if c.Import != nil && c.Import.Metadata != nil && (len(c.Import.Metadata.LostIndexes) > 0 || c.Import.Metadata.HasErasedTimes) {
 		return model.Version060
 	}
 	if c.Pin != nil && len(c.Pin.Creators) > 0 || c.Recover != nil || c.Rollups != nil || c.Degrade != nil || c.SetLookupRoot != nil {

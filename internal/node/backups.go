@@ -31,6 +31,7 @@ func (n *node) connectBackups() {
 	}
 	n.backups.SetShards(backupShards{n.shards, n.coverage})
 	n.control.SetRecoveryBucket(n.backups)
+	n.backups.OnMissingObjects = func() { n.mover.ReportMissingObjects() }
 	n.backups.WarmAge = max(n.options.Config.Tiers.Hot, n.options.Config.Tiers.Warm)
 	n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "epochstore_backup_restore_point_timestamp_seconds",

@@ -2,6 +2,7 @@ package tier
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +15,8 @@ import (
 
 // maskPrefix starts redact.Mask, and the masks with a hash.
 var maskPrefix = strings.TrimSuffix(redact.Mask, "]")
+
+var hashedMaskPattern = regexp.MustCompile(regexp.QuoteMeta(maskPrefix) + `:[^\]]*\]`)
 
 // isMaskable reports whether a mask can change the values of the column with name.
 func isMaskable(name string) bool {
@@ -82,6 +85,15 @@ func listMaskableTexts(rows *block.Block) []maskableTexts {
 				rowTexts.addValue(column.Name, value)
 			}
 		}
+	}
+	return texts
+}
+
+// removeHashes returns t with redact.Mask for each mask with a hash, so that it can equal one with the hash of another key.
+func (t maskableTexts) removeHashes() maskableTexts {
+	texts := make(maskableTexts, len(t))
+	for name, text := range t {
+		texts[name] = hashedMaskPattern.ReplaceAllLiteralString(text, redact.Mask)
 	}
 	return texts
 }

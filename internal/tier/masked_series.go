@@ -1,8 +1,6 @@
 package tier
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -40,11 +38,17 @@ func (r *rowSearch) loadMaskers(state *catalog.State) (err error) {
 		return nil
 	}
 	r.series = &seriesSearch{rows: r.rows, pointIndexes: map[pointKey][]int{}}
-	r.series.hasErasure = slices.ContainsFunc(state.ListErasures(), func(erasure catalog.Erasure) bool {
-		return erasure.Selector.Tenant == r.rows.Tenant && erasure.ChangedTimes.Overlaps(r.selector.Times)
-	})
+	r.series.hasErasure = state.CanHaveErasedRows(r.rows.Tenant, r.selector.Times)
 	r.series.maskers, err = state.GetMaskers(r.rows.Tenant)
 	return err
+}
+
+// allowErasureKeys lets the texts of a searched point equal stored ones that an erasure has masked with its own key.
+func (r *rowSearch) allowErasureKeys(texts maskableTexts) maskableTexts {
+	if r.series == nil || !r.series.hasErasure {
+		return texts
+	}
+	return texts.removeHashes()
 }
 
 // applyRules returns the texts that rows have under the current and the former rules.

@@ -252,7 +252,7 @@ func (r *rowSearch) takeMaskedRow(row uint32, unmaskableHash xxh3.Uint128) bool 
 	if r.series != nil && !r.series.hasErasure {
 		texts = r.series.rowTexts[row]
 	} else {
-		texts = listMaskableTexts(r.rows.Take([]uint32{row}))[0]
+		texts = r.allowErasureKeys(listMaskableTexts(r.rows.Take([]uint32{row}))[0])
 	}
 	rowHasMask := texts.hasMask()
 	index := slices.IndexFunc(candidates, func(candidate maskableTexts) bool {
@@ -363,7 +363,8 @@ func (r *rowSearch) isCandidateOrigin(stored []byte) bool {
 	sender, texts := hashSender(stored), maskableTexts{}.addOrigin(block.ParseOrigin(stored))
 	for code := uint32(0); int(code) < origins.Len() && !isCandidate; code++ {
 		origin := origins.Get(code)
-		isCandidate = hashSender(origin) == sender && texts.canEqual(maskableTexts{}.addOrigin(block.ParseOrigin(origin)))
+		isCandidate = hashSender(origin) == sender &&
+			texts.canEqual(r.allowErasureKeys(maskableTexts{}.addOrigin(block.ParseOrigin(origin))))
 	}
 	r.isCandidate[hash] = isCandidate
 	return isCandidate

@@ -579,6 +579,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A restore listed no gap for abandoned parts](restore-omits-abandoned-parts.md)
 - [An old cluster deleted the objects of its successor](restored-cluster-deletes-objects.md)
 - [Clusters with a common ancestor overwrote each other's objects](restored-clusters-overwrite-objects.md)
+- [Erased metric points doubled after a restore](restored-erased-points-double.md)
 - [Rows of a restored flush were never compared with a resend](restored-flush-doubles-resend.md)
 - [Restored sessions changed a pinned listing of origins](restored-sessions-vary-under-pin.md)
 - [A rolling restart to a longer retention deleted acknowledged records](retention-settings-misapplied.md)

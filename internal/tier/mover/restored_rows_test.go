@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/tier"
@@ -291,5 +292,30 @@ func TestArchivedRowsOfAnEarlierClusterPrecedeEveryEpoch(t *testing.T) {
 		}
 		c.zeroObject(&archivedPart)
 		store.ClearCaches()
+	}
+}
+
+func TestPointOfARuleEqualsThatOfARestoredErasure(t *testing.T) {
+	decodePoint := func(hash string) *block.Block {
+		attributes := fmt.Sprintf(`"attributes":[{"key":"user","value":{"stringValue":"[REDACTED:%s]"}}]`, hash)
+		payload, err := otlp.ConvertJSON(model.Metrics, fmt.Appendf(nil, `{"resourceMetrics":[{"resource":{%s},"scopeMetrics":`+
+			`[{"metrics":[{"name":"a","gauge":{"dataPoints":[{%[1]s,"timeUnixNano":"%d","asInt":1}]}}]}]}]}`,
+			attributes, testStartTime.UnixNano()))
+		requireSuccess(t, err)
+		batch, err := otlp.Decode(payload, otlp.Options{Tenant: "a", Signal: model.Metrics})
+		requireSuccess(t, err)
+		return batch.Records.ToBlock()
+	}
+	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.flush(0, decodePoint("aaaaaaaaaaaaaaaa"))
+	for expectedCount, erasedTimes := range []catalog.ErasedTimes{nil, {"a": model.AllTime}} {
+		c.mustCommit(catalog.Command{Import: &catalog.ImportCommand{
+			SourceCluster: uint64(2 + expectedCount),
+			Metadata:      &catalog.BackupMetadata{ErasedTimes: erasedTimes, HasErasedTimes: true},
+		}})
+		count, err := countStoredRows(t, c.nodes[0].store, decodePoint("bbbbbbbbbbbbbbbb"), 0)
+		if err != nil || count != expectedCount {
+			t.Errorf("erased_times=%v: row_count=%d error=%v, expected %d", erasedTimes, count, err, expectedCount)
+		}
 	}
 }
