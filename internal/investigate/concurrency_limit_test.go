@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -229,4 +231,19 @@ func TestLongAnalysisFinishesBesideOthersUnlessTheClusterIsStarved(t *testing.T)
 			}
 		})
 	}
+}
+
+// Nothing tells an analysis that is stuck from one that needs longer.
+func TestKnownBugAnExemptAnalysisHasNoDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, kind := newSimulatedCluster(), analysisKind{tenant: "tenant"}
+		cluster.basePressure = admission.PressureBacklog
+		cluster.startRequest(t, kind, model.Day, 0)
+		cluster.requests.Wait()
+		var violation error
+		if len(cluster.refusalDelays[kind]) == 0 {
+			violation = fmt.Errorf("an analysis without progress was not refused: latencies=%v", cluster.latencies[kind])
+		}
+		knownbugtest.ExpectFailure(t, "investigations_collapse_around_zone_outage", violation)
+	})
 }

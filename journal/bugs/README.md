@@ -8,6 +8,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
+- [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
@@ -360,7 +361,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Figures contradicted the data](investigation-wrong-figures.md)
 - [Impact counts ignored counter resets and unequal sampling](investigation-wrong-impact-counts.md)
 - [One limit stands for all containers of a service](investigation-wrong-resource-limit.md)
-- [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [Investigations delayed the alerts of other tenants](investigations-starve-alert-rules.md)
 - [Jaeger's dependencies omitted a parent outside the range](jaeger-dependencies-omit-distant-parents.md)
 - [Sampled Jaeger dependencies differed between requests](jaeger-dependencies-vary-under-pin.md)

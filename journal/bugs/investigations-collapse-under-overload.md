@@ -1,6 +1,6 @@
 # More requests for investigations gave fewer answers
 
-Status: fixed
+Status: open
 
 **Found by** an independent model tester.
 
@@ -28,8 +28,22 @@ That left attempts of 71 to over 100 s, and a limit that still ran away. Gorouti
 | The deadline covered only the analysis. The eight attempts to store its result take up to 72 s, and the pin and its release 15 s. | It covers the queue, the pin and the store, which gets at least 3 s. The release runs in the background. |
 | The last analysis of a tenant on a node was exempt. | None is while writes starve the cluster, or the limit refuses others. |
 
+Three runs followed, on a machine whose host took about half of the CPU time. No answer was wrong, so the false cause at the full load remains undiagnosed.
+
+| Right answers a second | Fixed light ingest | Calibrated to the same | Nine times as much |
+|---|---|---|---|
+| Three zones: 12 users, overload | 18, 17 | 13, 17 | 1.8, 2.0 |
+| Two zones: 12 users, overload | 3.7, 1.9 | 4.3, 2.4 | Not run, 0 |
+| 60 to 90 s after the return | 12 | **4.0** | Not run |
+| Longest attempt with two zones, and afterwards | 40 s, 5 s | 27 s, **over 100 s** | **51 s** |
+
+**Open.** In the second run, one request took 91 s and one over 100 s after the return, while the others were served. Two further runs with
+stack dumps did not repeat that, so the cause is unknown. Requests under snapshots that are older than the rollups' views scan rows, which lowers the later rates.
+What remains to try is an exemption that lasts only while an analysis completes steps.
+
 Cost: beside a slow bucket, busy nodes admit no more than their present limit. Ingest keeps its priority, so few investigations finish while it needs all processors,
 also for the backlog after an outage.
 
 **Test.** `TestBurstsFarAboveTheCapacityStillFinishAnalyses`, `TestDeadlineCountsEarlierAttempts`, `TestRetryAfterFollowsTheRateOfRefusals`,
 `TestPressureBoundsAnalysesThatWait`, `TestDeadlineIncludesTheAttemptsToStoreAResult`, `TestPressureIncludesWritesAndWaitsForRollups`.
+`TestKnownBugAnExemptAnalysisHasNoDeadline` is expected to fail.

@@ -15,3 +15,5 @@ worker was rejected: the cache of its inputs would be smaller than a task, and w
 Below 512 MiB, the minimum of 64 MiB for decoded blocks and for indexes remains.
 
 **Test.** `TestMergeTaskFitsTheMemoryBudget`, which was an expected failure. It checks the merge's estimate, not its measured memory.
+
+A check with 120 records of 66 MB once gave no verdict in 700 s. That is no hang: it runs 31 compactions, each of which took 20 to 22 s, and 23 to 28 s with 0.5.0.
