@@ -52,27 +52,12 @@ type stream struct {
 // splitCollisions calls visit with the chunks of each series among members, which have the same labels so far.
 // The chunks are in the order of sortChunks.
 func splitCollisions(members []*chunk, visit func(members []*chunk)) {
-	var names []string
-	sortChunks(members)
-	for copies := range splitByReplica(members, (*chunk).getReplica) {
-		if !slices.ContainsFunc(copies[1:], func(other *chunk) bool { return !other.hasSameOrigin(copies[0]) }) {
-			continue
-		}
-		var streams []stream
-		splitByLabels(slices.Clone(copies), (*chunk).listOptionalLabels, func(chunks []*chunk) {
-			streams = append(streams, stream{chunks[0].listOptionalLabels(), chunks})
-		})
-		names = append(names, listDistinguishingLabels(streams)...)
-	}
+	names := findCollisionLabels(members, true)
 	if len(names) == 0 {
 		visit(members)
 		return
 	}
-	if slices.Contains(names, scopeNameLabel) { // With the version too, each upgrade would start a series.
-		names = []string{scopeNameLabel}
-	}
-	slices.Sort(names)
-	adder := labelAdder{names: slices.Compact(names)}
+	adder := labelAdder{names: names}
 	for _, member := range members {
 		adder.addLabels(member)
 	}
@@ -85,8 +70,30 @@ func splitCollisions(members []*chunk, visit func(members []*chunk)) {
 	})
 }
 
+// findCollisionLabels sorts members, and returns the sorted names of the labels that their streams get.
+// Without includesUndecided, it ignores the streams that only can be concurrent.
+func findCollisionLabels(members []*chunk, includesUndecided bool) []string {
+	var names []string
+	sortChunks(members)
+	for copies := range splitByReplica(members, (*chunk).getReplica) {
+		if !slices.ContainsFunc(copies[1:], func(other *chunk) bool { return !other.hasSameOrigin(copies[0]) }) {
+			continue
+		}
+		var streams []stream
+		splitByLabels(slices.Clone(copies), (*chunk).listOptionalLabels, func(chunks []*chunk) {
+			streams = append(streams, stream{chunks[0].listOptionalLabels(), chunks})
+		})
+		names = append(names, listDistinguishingLabels(streams, includesUndecided)...)
+	}
+	if slices.Contains(names, scopeNameLabel) { // With the version too, each upgrade would start a series.
+		return []string{scopeNameLabel}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // listDistinguishingLabels returns the sorted names of the labels in which concurrent streams differ.
-func listDistinguishingLabels(streams []stream) []string {
+func listDistinguishingLabels(streams []stream, includesUndecided bool) []string {
 	names := map[string]bool{}
 	// In doubt, counters are separated, because a wrong merge makes their difference an increase. Gauges stay one series,
 	// because a wrong separation counts the value of a restarted process twice.
@@ -97,7 +104,7 @@ func listDistinguishingLabels(streams []stream) []string {
 			streams[index].labels.Range(func(label labels.Label) {
 				// A new version suggests that one stream has replaced the other.
 				if streams[pair[1-side]].labels.Get(label.Name) != label.Value &&
-					(isCertain || !semconv.DescribesBuild(label.Name)) {
+					(isCertain || includesUndecided && !semconv.DescribesBuild(label.Name)) {
 					names[label.Name] = true
 				}
 			})

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/model"
@@ -112,4 +113,38 @@ func TestProcessInACrashLoopIsOneSeries(t *testing.T) {
 		rows = append(rows, buildCounter(blocktest.Row{"resource.k8s.container.restart_count": count}, 1, 60*count, 60*count+1)...)
 	}
 	checkResults(t, rows, 200_000, map[string]string{"m": `{__name__="m"} => 180`})
+}
+
+func TestListingHasEachSeriesOfAQuery(t *testing.T) {
+	buildStream := func(scope, database string, startSeconds, endSeconds int) []blocktest.Row {
+		return buildCounter(blocktest.Row{"scope": scope, "resource.db.name": database}, 1, startSeconds, endSeconds)
+	}
+	for name, testCase := range map[string]struct {
+		streams       [][]blocktest.Row
+		expectedCount int
+	}{
+		"concurrent": {[][]blocktest.Row{buildStream("a", "x", 0, 600), buildStream("b", "x", 7, 600)}, 2},
+		"succession": {[][]blocktest.Row{buildStream("a", "x", 0, 600), buildStream("a", "y", 600, 1200)}, 1},
+		"two collisions": {[][]blocktest.Row{
+			buildStream("a", "x", 0, 3000), buildStream("a", "y", 0, 300), buildStream("b", "x", 2000, 2400),
+		}, 3},
+	} {
+		for _, compactsChunks := range []bool{false, true} {
+			engine := newRowEngine(slices.Concat(testCase.streams...))
+			reader := newTestReader(engine)
+			reader.compactsChunks = compactsChunks
+			selection := Selection{ // The series end long before.
+				End: 86_400_000, Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}},
+			}
+			listed, err := reader.ListSeries(t.Context(), selection)
+			result, _, queryErr := newTestReader(engine).Evaluate(t.Context(), "m[1d]", Steps{Start: 80_000_000, End: 80_000_000}, 0)
+			if err != nil || queryErr != nil {
+				t.Fatal(err, queryErr)
+			}
+			if len(listed) != testCase.expectedCount || !slices.EqualFunc(listed, result.(promql.Matrix),
+				func(a labels.Labels, b promql.Series) bool { return labels.Equal(a, b.Metric) }) {
+				t.Errorf("%s: series=%v, expected the %d of a query", name, listed, testCase.expectedCount)
+			}
+		}
+	}
 }

@@ -22,14 +22,20 @@ const (
 
 // scanCompactedChunks is scanChunks with one chunk for each compactionKey. Some samples of a series can pack far worse
 // than all of them, so a pass leaves series to the next if those so far exceed the limit. Only complete series count.
+// filter is optional.
 func (r *Reader) scanCompactedChunks(
-	ctx context.Context, requests []query.ScanRequest, kind reduction,
+	ctx context.Context, requests []query.ScanRequest, kind reduction, filter *marginFilter,
 ) ([]chunk, []hashedChunk, error) {
 	var chunks []chunk
 	all, knownTimes := cmp.Or(r.subset, allSeries), map[xxh3.Uint128]*timeList{}
 	for remaining := all; remaining.first < all.end; {
-		pass := compactingPass{reader: r, kind: kind, subset: remaining, limitBytes: admission.GetRequestLimit(ctx)}
+		pass := compactingPass{
+			reader: r, kind: kind, filter: filter, subset: remaining, limitBytes: admission.GetRequestLimit(ctx),
+		}
 		err := pass.readChunks(ctx, requests)
+		if err == nil {
+			pass.compactor.chunks, err = filter.reduceChunks(ctx, pass.compactor.chunks)
+		}
 		if err == nil {
 			err = r.reserveBytes(shareTimes(pass.compactor.chunks, knownTimes) - pass.chargedBytes)
 		}
@@ -39,18 +45,23 @@ func (r *Reader) scanCompactedChunks(
 		}
 		chunks, remaining.first = append(chunks, pass.compactor.chunks...), pass.subset.end
 	}
+	return chunks, hashChunks(chunks), nil
+}
+
+func hashChunks(chunks []chunk) []hashedChunk {
 	hashes := make([]hashedChunk, len(chunks))
 	for index, source := range chunks {
 		hashes[index] = hashedChunk{source.output.hashLabels(source.target), index}
 	}
-	return chunks, hashes, nil
+	return hashes
 }
 
 // compactingPass is the state of one scan of scanCompactedChunks.
 type compactingPass struct {
 	reader     *Reader
 	kind       reduction
-	subset     seriesSubset // Its end falls if memory is short.
+	filter     *marginFilter // If it is set, a scan without the margins has passed the limits.
+	subset     seriesSubset  // Its end falls if memory is short.
 	limitBytes int64
 
 	compactor    chunkCompactor
@@ -61,7 +72,7 @@ type compactingPass struct {
 // canDivide reports whether the request can fit.
 func (p *compactingPass) canDivide() bool {
 	return p.kind == reduceToSamples && p.reader.subset == (seriesSubset{}) &&
-		int64(len(p.compactor.chunks))*(bytesPerChunk+bytesPerSeries) <= p.limitBytes
+		(p.filter != nil || int64(len(p.compactor.chunks))*(bytesPerChunk+bytesPerSeries) <= p.limitBytes)
 }
 
 // getMarginBytes returns how much of the incomplete series does not count toward the limit of the request.
@@ -115,10 +126,10 @@ func (p *compactingPass) readChunks(ctx context.Context, requests []query.ScanRe
 			return err
 		}
 		p.sampleCount += countSamples(chunks)
-		if err := r.checkSampleCount(p.sampleCount); err != nil {
+		if err := r.checkSampleCount(p.sampleCount); err != nil && p.filter == nil {
 			return err
 		}
-		chunks = slices.DeleteFunc(chunks, p.subset.excludes)
+		chunks = slices.DeleteFunc(slices.DeleteFunc(chunks, p.subset.excludes), p.filter.excludes)
 		sizeBytes := len(partial) + len(chunks)*bytesPerChunk
 		memory.AddAllocated(int64(sizeBytes)) // Its size depends on the layout too.
 		pending, pendingBytes = append(pending, chunks...), pendingBytes+sizeBytes

@@ -145,6 +145,12 @@ func (c *chunkCompactor) mergeChunks(destination *chunk, sources []*chunk) error
 		flags |= source.payload[0] & hasStaleMarkers
 	}
 	slices.SortFunc(c.samples, compareEncodedSamples)
+	c.encodeSamples(destination, flags)
+	return nil
+}
+
+// encodeSamples sets the times and the payload of destination to the sorted c.samples.
+func (c *chunkCompactor) encodeSamples(destination *chunk, flags byte) {
 	appendColumn := func(appendValues func([]int64), getValue func(encodedSample) int64) {
 		c.column = c.column[:0]
 		for _, current := range c.samples {
@@ -166,7 +172,6 @@ func (c *chunkCompactor) mergeChunks(destination *chunk, sources []*chunk) error
 	}
 	capacityBytes := 1 + binary.MaxVarintLen32 + len(c.frames.Control) + len(c.frames.Bits)
 	destination.payload = appendFrames(append(make([]byte, 0, capacityBytes), flags), &c.frames)
-	return nil
 }
 
 func (c *chunkCompactor) appendSamples(source *chunk) error {

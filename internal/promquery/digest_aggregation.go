@@ -29,7 +29,7 @@ func (e *evaluation) aggregateDigests(
 ) (_ []map[string]*group, err error) {
 	defer admission.RecoverPanic(&err)
 	startMillis, endMillis := e.findLoadedRange(expression.call, expression.steps)
-	chunks, order, err := e.reader.scanWithMargins(expression.selector.LabelMatchers, startMillis, endMillis,
+	chunks, order, err := e.reader.scanWithMargins(ctx, expression.selector.LabelMatchers, startMillis, endMillis,
 		reduceToDigests, func(requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
 			chunks, order, err := e.reader.scanChunks(ctx, requests)
 			for index := 0; index < len(chunks) && err == nil; index++ { // Histograms that share a bucket must meet.

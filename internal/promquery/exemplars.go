@@ -42,9 +42,6 @@ func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exem
 	for _, element := range series {
 		var exemplars []exemplar.Exemplar
 		for _, source := range element.(*storedSeries).chunks {
-			if source.times != nil { // It has samples.
-				continue
-			}
 			payload := wire.NewReader(source.payload)
 			for range payload.ReadCount() {
 				if foundExemplar := convertExemplar(payload.ReadBytes()); foundExemplar.Ts >= selection.Start &&

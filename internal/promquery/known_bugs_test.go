@@ -10,7 +10,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
-	"github.com/epochstore/epochstore/internal/query"
 )
 
 // buildSeriesPair returns a reader of two series of the metric m that differ only in key.
@@ -32,20 +31,6 @@ func TestReplicasOfThanosCountOnce(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "thanos_replica_counts_twice", violation)
 }
 
-func TestListingHasEachSeriesOfAQuery(t *testing.T) {
-	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}
-	selection := Selection{End: 3_600_000, Selectors: [][]*labels.Matcher{matchers}} // The series end long before.
-	series, err := buildSeriesPair("scope", false).ListSeries(t.Context(), selection)
-	if err != nil || len(series) == 0 {
-		t.Fatalf("series=%v error=%v", series, err)
-	}
-	var violation error
-	if len(series) != 2 {
-		violation = fmt.Errorf("series=%v, but a query has one for each scope", series)
-	}
-	knownbugtest.ExpectFailure(t, "listing_merges_series", violation)
-}
-
 func TestSuccessionHasOneValueInEveryRange(t *testing.T) {
 	buildWorker := func(id, startSeconds, endSeconds int) []blocktest.Row {
 		return buildCounter(blocktest.Row{"resource.worker.id": id}, 1, startSeconds, endSeconds)
@@ -63,22 +48,20 @@ func TestSuccessionHasOneValueInEveryRange(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "promql_labels_depend_on_range", violation)
 }
 
-func TestRegularReplicasNeedNoMargins(t *testing.T) {
-	reader, scanCount := buildSeriesPair("attr.prometheus_replica", true), 0
-	defer reader.closeQueries()
-	scan := reader.newScanner(t.Context(), reduceToSamples)
-	matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}
-	chunks, _, err := reader.scanWithMargins(matchers, 200_000, 400_000, reduceToSamples,
-		func(requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
-			scanCount++
-			return scan(requests)
-		})
-	if err != nil || len(chunks) == 0 {
-		t.Fatalf("chunk_count=%d error=%v", len(chunks), err)
+func TestListingHasSeriesFromBeforeManyRestarts(t *testing.T) {
+	rows := buildCounter(blocktest.Row{"resource.worker.id": "concurrent"}, 1, 7, 200)
+	for index := range 2 * maxCollisionWindowCount {
+		rows = append(rows, buildCounter(blocktest.Row{"resource.worker.id": index}, 1, 600*index, 600*(index+1))...)
+	}
+	series, err := newTestReader(newRowEngine(rows)).ListSeries(t.Context(), Selection{
+		End: 86_400_000, Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "m")}},
+	})
+	if err != nil || len(series) == 0 {
+		t.Fatalf("series=%v error=%v", series, err)
 	}
 	var violation error
-	if scanCount > 1 {
-		violation = fmt.Errorf("scan_count=%d, although neither replica has a gap", scanCount)
+	if len(series) == 1 {
+		violation = fmt.Errorf("series=%v, but a query has one for each worker", series)
 	}
-	knownbugtest.ExpectFailure(t, "replica_margins_exceed_query_memory", violation)
+	knownbugtest.ExpectFailure(t, "listing_merges_series", violation)
 }

@@ -60,7 +60,7 @@ func (r *Reader) loadSeries(
 	ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, isSorted bool,
 ) ([]storage.Series, error) {
 	series, err := r.buildSeries(ctx, isSorted, func() ([]chunk, []hashedChunk, error) {
-		return r.scanWithMargins(matchers, startMillis, endMillis, reduceToSamples, r.newScanner(ctx, reduceToSamples))
+		return r.scanWithMargins(ctx, matchers, startMillis, endMillis, reduceToSamples, r.newScanner(ctx, reduceToSamples))
 	})
 	if err != nil {
 		return nil, storageError{err}
@@ -79,7 +79,7 @@ const maxLabelOrderedCount = 256
 func (r *Reader) newScanner(ctx context.Context, kind reduction) chunkScanner {
 	return func(requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
 		if r.compactsChunks {
-			return r.scanCompactedChunks(ctx, requests, kind)
+			return r.scanCompactedChunks(ctx, requests, kind, nil)
 		}
 		return r.scanChunks(ctx, requests)
 	}

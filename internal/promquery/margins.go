@@ -1,6 +1,7 @@
 package promquery
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -21,7 +22,7 @@ type chunkScanner func(requests []query.ScanRequest) ([]chunk, []hashedChunk, er
 
 // scanWithMargins returns the chunks of the inclusive range of milliseconds and of its margins, sorted by hash.
 func (r *Reader) scanWithMargins(
-	matchers []*labels.Matcher, startMillis, endMillis int64, kind reduction, scan chunkScanner,
+	ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, kind reduction, scan chunkScanner,
 ) ([]chunk, []hashedChunk, error) {
 	newRequests := func(startMillis, endMillis int64) []query.ScanRequest {
 		return r.newScanRequests([][]*labels.Matcher{matchers}, startMillis, endMillis,
@@ -37,6 +38,10 @@ func (r *Reader) scanWithMargins(
 		return chunks, order, nil
 	}
 	startMillis, endMillis = max(startMillis, math.MinInt64/2), min(endMillis, math.MaxInt64/2)
+	if r.compactsChunks && kind == reduceToSamples {
+		return r.rescanWithMargins(ctx, chunks, newRequests(startMillis-marginMillis, endMillis+marginMillis),
+			&marginFilter{hashes: hashes, startMillis: startMillis, endMillis: endMillis})
+	}
 	marginChunks, marginOrder, err := scan(slices.Concat(
 		newRequests(startMillis-marginMillis, startMillis-1), newRequests(endMillis+1, endMillis+marginMillis)))
 	if err != nil {

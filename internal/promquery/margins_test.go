@@ -2,6 +2,7 @@ package promquery
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 )
@@ -16,7 +18,17 @@ import (
 // evaluateTotals returns, by time, the values of an expression with one series.
 func evaluateTotals(t *testing.T, engine *Engine, text string, steps Steps) map[int64]float64 {
 	t.Helper()
+	values := evaluateTotalsInMode(t, engine, text, steps, false)
+	if compacted := evaluateTotalsInMode(t, engine, text, steps, true); !maps.Equal(compacted, values) {
+		t.Fatalf("%s in steps=%+v has values=%v, but %v with compaction", text, steps, values, compacted)
+	}
+	return values
+}
+
+func evaluateTotalsInMode(t *testing.T, engine *Engine, text string, steps Steps, compactsChunks bool) map[int64]float64 {
+	t.Helper()
 	reader, values := newTestReader(engine), map[int64]float64{}
+	reader.compactsChunks = compactsChunks
 	defer reader.closeQueries()
 	result, _, err := reader.Evaluate(t.Context(), text, steps, 0)
 	if err != nil {
@@ -171,6 +183,27 @@ func TestUndecidedStreamIsSeparateOnlyForACounter(t *testing.T) {
 		engine := newRowEngine(slices.Concat(buildCounter(newTemplate("a"), 1, 0, 601), buildCounter(newTemplate("b"), 1, 604, 605)))
 		if count := evaluateTotals(t, engine, `count({__name__=~"m.*"})`, Steps{Start: 605_000, End: 605_000})[605_000]; count != expectedCount {
 			t.Errorf("is_monotonic=%t has count=%g, expected %g", isMonotonic, count, expectedCount)
+		}
+	}
+}
+
+func TestRegularReplicasFitTheMemoryOfTheirRange(t *testing.T) {
+	const seriesCount, limitBytes = 800, 1 << 20
+	var rows []blocktest.Row
+	for index := range 2 * seriesCount {
+		for _, row := range buildReplica(fmt.Sprint(index%2), 7*(index%2), 1200) {
+			row["attr.code"], rows = index/2, append(rows, row)
+		}
+	}
+	engine := newRowEngine(rows)
+	for _, text := range []string{"count(m)", "count(max_over_time(m[5m]))"} {
+		controller := admission.NewController(admission.Options{MemoryBytes: 4 * limitBytes})
+		ctx, request := controller.Start(t.Context(), admission.Read, testTenant)
+		reader := newTestReader(engine)
+		reader.memory, reader.compactsChunks = admission.NewAccount(ctx), true
+		result, _, err := reader.Evaluate(ctx, text, Steps{Start: 700_000, End: 700_000}, 0)
+		if request.Finish(); err != nil || result.(promql.Vector)[0].F != seriesCount {
+			t.Errorf("%s = %v with error=%v, expected %d", text, result, err, seriesCount)
 		}
 	}
 }

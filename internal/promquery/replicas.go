@@ -147,16 +147,39 @@ func (s *storedSeries) mergeReplicas(decoder *sampleDecoder, merged []sample) (_
 	}
 	merged = removeFalseResets(merged, replicas, s.isReadAsCounter || slices.ContainsFunc(s.chunks,
 		func(source *chunk) bool { return source.output.family.series.Monotonic }))
-	// A replica that fails to scrape a target sends a marker too, so only that of the last one ends the series.
+	// A replica that fails to scrape a target sends a marker too, so the series ends only when no other has it.
 	for _, samples := range replicas {
 		for _, current := range samples {
-			if current.isMarker() &&
-				!slices.ContainsFunc(replicas, func(other []sample) bool { return isCurrentAt(other, current.time) }) {
+			if !current.isMarker() {
+				continue
+			}
+			var hasEnded bool
+			if current.time, hasEnded = findEndTime(replicas, current.time); hasEnded {
 				merged = append(merged, current)
 			}
 		}
 	}
 	return merged, nil
+}
+
+// findEndTime returns the time at which a marker at markerNanos ends the series: that at which the next sample of each
+// of replicas is overdue. It returns false if one has a sample until then.
+func findEndTime(replicas [][]sample, markerNanos int64) (endNanos int64, hasEnded bool) {
+	endNanos = markerNanos
+	nextNanos := int64(math.MaxInt64)
+	for _, samples := range replicas {
+		next := sort.Search(len(samples), func(index int) bool { return samples[index].time > markerNanos })
+		dueNanos := findLastDueTime(samples[:next])
+		if dueNanos >= markerNanos {
+			if endNanos = max(endNanos, dueNanos+nanosPerMilli); next < len(samples) && samples[next].time <= dueNanos {
+				return 0, false // If that is a marker, it decides.
+			}
+		}
+		if index := slices.IndexFunc(samples[next:], func(other sample) bool { return !other.isMarker() }); index >= 0 {
+			nextNanos = min(nextNanos, samples[next+index].time)
+		}
+	}
+	return endNanos, endNanos < nextNanos
 }
 
 func (s *sample) isMarker() bool { return s.histogram == nil && value.IsStaleNaN(s.value) }
@@ -172,17 +195,17 @@ func listValueTimes(samples []sample) []int64 {
 	return times
 }
 
-// isCurrentAt reports whether the last of the sorted samples up to timeNanos is a value whose successor is not overdue.
-func isCurrentAt(samples []sample, timeNanos int64) bool {
-	last := sort.Search(len(samples), func(index int) bool { return samples[index].time > timeNanos }) - 1
+// findLastDueTime returns the time after which the successor of the sorted samples is overdue, if they end in a value.
+func findLastDueTime(samples []sample) (timeNanos int64) {
+	last := len(samples) - 1
 	if last < 0 || samples[last].isMarker() {
-		return false
+		return math.MinInt64
 	}
 	maxAge := int64(block.ReplicaMargin) / 2 // The sample before the first can be beyond the margin.
 	if last > 0 {
 		maxAge = block.GetMaxScrapeInterval(samples[last].time - samples[last-1].time)
 	}
-	return timeNanos-samples[last].time <= maxAge
+	return samples[last].time + maxAge
 }
 
 // removeFalseResets removes the samples of a counter that are below a recent one of another replica, whose clock can

@@ -148,3 +148,20 @@ func TestResetDuringAFailoverKeepsItsSamples(t *testing.T) {
 		})
 	}
 }
+
+func TestMarkerEndsASeriesWhenTheOtherReplicaIsOverdue(t *testing.T) {
+	ended := slices.Concat(buildReplica("b", 8, 440), buildMarker("b", 443))
+	for name, testCase := range map[string]struct {
+		rows     []blocktest.Row
+		expected string
+	}{
+		"it fails with the target": {buildReplica("a", 1, 440), ""},
+		"it continues":             {buildReplica("a", 1, 470), "{} => 1"},
+		"it misses a scrape":       {slices.Concat(buildReplica("a", 1, 440), buildReplica("a", 466, 470)), "{} => 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkResults(t, slices.Concat(testCase.rows, ended), 480_000,
+				map[string]string{"count(m offset 30s)": "{} => 1", "count(m)": testCase.expected})
+		})
+	}
+}

@@ -1,6 +1,6 @@
 # Listings merge series that a query separates
 
-Status: open
+Status: limit
 
 **Found by** a review of the rules for distinct series.
 
@@ -8,9 +8,9 @@ Status: open
 
 **Cause.** A listing has no times, from which a query tells concurrent streams from a succession.
 
-**Fix.** Partial. A label set with several streams also loads the samples of the last 5 minutes of the range, so live series are separated. Those that have ended earlier still merge,
-because a listing can cover all retention. Separating all streams that differ in more than a version was built first, but also separates a succession, which a query does not.
+**Fix.** For the label sets with several streams, listings of ever shorter ranges find the windows of 5 minutes in which those meet, and the query's rule is applied to their samples. That is complete for a range
+of up to 2 hours. A fleet that restarts all the time has such a window everywhere, so the search ends after the newest 64. Separating all streams that differ in more than a version was built first, but also separates a succession, which a query does not.
 
-**Cost.** Such a listing also costs an instant query of those metrics.
+**Cost.** Such a listing also costs up to 64 instant queries of those metrics, and about two listings of them for each halving of the range.
 
-**Test.** `TestConcurrentStreamsStayDistinct`; `TestListingHasEachSeriesOfAQuery`, expected to fail.
+**Test.** `TestListingHasEachSeriesOfAQuery`, seen failing; `TestListingHasSeriesFromBeforeManyRestarts`, expected to fail.

@@ -1,6 +1,6 @@
-# The margins of redundant servers make large instant queries fail
+# The margins of redundant servers made large instant queries fail
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester. It is a regression of the fix for `redundant_servers_wrong_answers`.
 
@@ -8,7 +8,10 @@ Status: open
 
 **Cause.** `scanWithMargins` reads 12 more minutes of every selected series as soon as one has a replica label.
 
-**Fix.** None was built. The fix stays, because the old bug gave wrong rates at every failover, and this one refuses with a clear error. The candidate reads margins only for the series whose preferred replica lacks a
-sample near a bound. That decision must not depend on how samples are divided into chunks, or a pinned read would change with a merge.
+**Fix.** A refusal is decided with compaction, where the margins tripled the chunks. There, a series that needs them is now scanned again with them, in passes, as one chunk for each replica.
+If its preferred replica has no gap, only that one's samples in the range are kept. Skipping the margins of a series that is regular in the range was rejected: another replica's sample at a bound
+counts or not by the samples beyond it, so an instant query would differ from the step of a range.
 
-**Test.** `TestRegularReplicasNeedNoMargins` is expected to fail.
+**Cost.** The time for the margins stays, and a query that needs compaction scans its range once more. Series with a failover within 6 minutes of the range keep the samples of their margins.
+
+**Test.** `TestRegularReplicasFitTheMemoryOfTheirRange`, seen failing. It replaces an expected failure that demanded a single scan. `TestInstantQueryEqualsTheStepOfAnyRangeQuery` now also compares each result with that of compaction.
