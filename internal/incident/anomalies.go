@@ -99,6 +99,8 @@ func (s *tenantStore) loadAnomalyAlerts(ctx context.Context) anomalyAlerts {
 		for _, alert := range current.Alerts {
 			if alert.Name == anomalyAlertName && alert.Query == "" && alert.EndsAt.IsZero() {
 				alerts.fireAlert(alert.Service, alert.Summary, alert.StartsAt)
+				// If its service has a mask, it resolves. An anomaly that continues then fires again.
+				alerts[alert.Service].EndedFingerprints = slices.Collect(maps.Keys(alert.EndTimes))
 			}
 		}
 	}

@@ -179,7 +179,8 @@ func (s *state) addReport(source *examination, now time.Time) {
 // findEpisode returns the element of s.Alerts of which earlier is a copy, or nil.
 func (s *state) findEpisode(earlier *alertState) *alertState {
 	for index := range s.Alerts {
-		if episode := &s.Alerts[index]; episode.getKey() == earlier.getKey() && episode.StartsAt.Equal(earlier.StartsAt) {
+		if episode := &s.Alerts[index]; episode.getKey() == earlier.getKey() &&
+			episode.getInitialStart().Equal(earlier.getInitialStart()) {
 			return episode
 		}
 	}

@@ -34,6 +34,8 @@ type alertState struct {
 	HasCause       bool `json:",omitempty"`
 	// FollowsConfirmation means that state.ConfirmedCause is older than the episode.
 	FollowsConfirmation bool `json:",omitempty"`
+	// InitialStartsAt is the former StartsAt if late alerts have moved that, and LateEndsAt the last end of those.
+	InitialStartsAt, LateEndsAt time.Time `json:",omitzero"`
 }
 
 func (a *alertState) getKey() alertKey { return alertKey{a.Name, a.Service} }

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/ruler"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
@@ -98,16 +97,24 @@ func TestInstanceThatEndedBeforeItsEpisodeResolves(t *testing.T) {
 }
 
 func TestTimelineHasTheStartOfALateAlert(t *testing.T) {
-	changes := newTransaction()
-	origin, late := changes.now, changes.newAlert("Backlog", "shop", 1)
-	changes.advanceTime(time.Minute)
-	changes.recordAlerts([]observation{changes.newAlert("Backlog", "shop", 2)})
-	changes.recordAlerts([]observation{late})
-	var violation error
-	if offsets := listAlertOffsets(changes.active[1], origin); offsets[0] != 0 {
-		violation = fmt.Errorf("the timeline has offsets=%v, expected 0 first", offsets)
+	for duration, expected := range map[time.Duration]string{0: "[0]", 90 * time.Second: "[0]", 30 * time.Second: "[0 30 60]"} {
+		changes := newTransaction()
+		origin, late := changes.now, changes.newAlert("Backlog", "shop", 1)
+		changes.advanceTime(time.Minute)
+		changes.recordAlerts([]observation{changes.newAlert("Backlog", "shop", 2)})
+		investigated := changes.active[1].Alerts[0]
+		changes.advanceTime(time.Minute)
+		if changes.recordAlerts([]observation{late}); duration > 0 {
+			late.EndsAt = origin.Add(duration)
+			changes.recordAlerts([]observation{late})
+		}
+		if offsets := listAlertOffsets(changes.active[1], origin); fmt.Sprint(offsets) != expected {
+			t.Errorf("duration=%s: the timeline has offsets=%v, expected %s", duration, offsets, expected)
+		}
+		if !changes.active[1].Alerts[0].getInitialStart().Equal(investigated.getInitialStart()) {
+			t.Errorf("duration=%s: a running investigation does not find its episode", duration)
+		}
 	}
-	knownbugtest.ExpectFailure(t, "episode_omits_start_of_late_alert", violation)
 }
 
 func TestIncidentIsOpenUntilItsLastInstanceResolves(t *testing.T) {
@@ -277,6 +284,21 @@ func TestAlertOnTheRequestsOfAProxyGetsTheCauseThatHarmsItsService(t *testing.T)
 		alert := alertState{IncidentAlert: client.IncidentAlert{Service: "payments", Query: query}}
 		if actual := result.findCause(&alert); actual != expected {
 			t.Errorf("query=%q has cause_index=%d, expected %d", query, actual, expected)
+		}
+	}
+}
+
+func TestAlertThatFiresAsAnotherResolvesContinuesTheEpisode(t *testing.T) {
+	for pause, expected := range map[time.Duration]string{0: "[0]", time.Minute: "[0 60 120]"} {
+		changes := newTransaction()
+		origin, first := changes.now, changes.newAlert("Backlog", "shop", 1)
+		changes.recordAlerts([]observation{first})
+		changes.advanceTime(time.Minute)
+		resolution := changes.resolveAlert(first)
+		changes.advanceTime(pause)
+		changes.recordAlerts([]observation{resolution, changes.newAlert("Backlog", "shop", 2)})
+		if offsets := listAlertOffsets(changes.active[1], origin); fmt.Sprint(offsets) != expected {
+			t.Errorf("pause=%s: the timeline has offsets=%v, expected %s", pause, offsets, expected)
 		}
 	}
 }

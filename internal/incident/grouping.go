@@ -34,6 +34,7 @@ type observation struct {
 	client.IncidentAlert
 	Fingerprint uint32 // Of its labels.
 	isPast      bool   // It fires, and the same request has its resolution.
+	incidentID  int    // Zero, unless adoptMaskedKeys has found it.
 }
 
 func (o *observation) getKey() alertKey { return alertKey{o.Name, o.Service} }
@@ -91,6 +92,7 @@ type grouping struct {
 
 // recordAlerts returns the ID of the incident of each of observations, or zero for the end of an unknown alert.
 func (t *transaction) recordAlerts(observations []observation) []int {
+	t.adoptMaskedKeys(observations)
 	g, isNewService := grouping{transaction: t, idByKey: map[alertKey]int{}}, map[string]bool{}
 	for _, current := range t.listActive() {
 		g.ids = append(g.ids, current.ID)
@@ -142,12 +144,15 @@ func prepareObservations(observations []observation) (indexes []int) {
 		}
 	}
 	getTime := func(index int) time.Time { return cmp.Or(observations[index].EndsAt, observations[index].StartsAt) }
-	slices.SortStableFunc(indexes, func(a, b int) int { return getTime(a).Compare(getTime(b)) })
+	// Of one evaluation the firings come first, so an alert that takes over from another continues their episode.
+	slices.SortStableFunc(indexes, func(a, b int) int {
+		return cmp.Or(getTime(a).Compare(getTime(b)), observations[a].EndsAt.Compare(observations[b].EndsAt))
+	})
 	return indexes
 }
 
 func (g *grouping) chooseIncident(source *observation) *state {
-	current := g.active[g.idByKey[source.getKey()]]
+	current := g.active[cmp.Or(source.incidentID, g.idByKey[source.getKey()])]
 	if current != nil && !current.isClosedFor(source, g.now) {
 		return current
 	}
@@ -192,12 +197,14 @@ func (g *grouping) addObservation(current *state, source observation) (isTracked
 		setEntry(&g.edit(current).Alerts[index].IsDisputed, source.Fingerprint, true)
 	case effectResolution:
 		g.edit(current).Alerts[index].resolveInstance(&source, g.now)
+		g.edit(current).splitLateAlerts(index, &source)
 	case effectFiring:
 		current = g.edit(current)
 		beginsToFire := index < 0 || !previous.isFiring()
 		if beginsToFire && (index < 0 || !source.StartsAt.Before(previous.EndsAt)) {
 			index = current.startEpisode(index, &source)
 		}
+		current.extendStart(index, source.StartsAt)
 		if current.Alerts[index].fireInstance(&source, g.now); beginsToFire && current.ClosedAt.IsZero() {
 			current.AttemptCount = 0
 			current.scheduleInvestigation(g.now)

@@ -155,7 +155,7 @@ func (s *Service) AnnotateAlerts(
 	if err != nil {
 		return nil, false, err
 	}
-	response, err := notifyMethod.call(ctx, s, tenant, notifyRequest{Observations: observations})
+	response, err := notifyMethod.call(ctx, s, tenant, notifyRequest{Observations: appendMaskedResolutions(observations, selected)})
 	byID := map[int]map[string]string{}
 	for id, result := range response.Outcomes {
 		byID[id] = map[string]string{
@@ -163,7 +163,7 @@ func (s *Service) AnnotateAlerts(
 		}
 		isPending = isPending || result.IsPending
 	}
-	for position, id := range response.IDs {
+	for position, id := range response.IDs[:min(len(response.IDs), len(indexes))] {
 		annotations[indexes[position]] = byID[id]
 	}
 	return annotations, isPending, err
@@ -253,12 +253,11 @@ func (s *Service) convertAlerts(
 	ctx context.Context, tenant string, alerts []ruler.Notification, serviceLabels []string,
 ) ([]observation, error) {
 	observations, now := make([]observation, len(alerts)), s.getTime()
-	// An alert of a rule keeps its fingerprint when Alertmanager sends it back.
-	ignoredLabels := slices.AppendSeq([]string{ruler.TenantLabel}, maps.Keys(s.options.Config.Rules.ExternalLabels))
 	describedStarts := map[alertKey][]time.Time{} // The other alerts of a key get their texts from prepareObservations.
 	for index, alert := range alerts {
-		source, identity := &observations[index], labels.NewBuilder(labels.FromMap(alert.Labels)).Del(ignoredLabels...)
-		source.Name, source.Fingerprint = shortenText(cmp.Or(alert.Labels[labels.AlertName], "unnamed"), maxTitleLength), uint32(identity.Labels().Hash())
+		source := &observations[index]
+		source.Name = shortenText(cmp.Or(alert.Labels[labels.AlertName], "unnamed"), maxTitleLength)
+		source.Fingerprint = s.options.Ruler.ComputeFingerprint(alert.Labels)
 		for _, name := range serviceLabels {
 			source.Service = cmp.Or(source.Service, shortenText(alert.Labels[name], maxSummaryLength))
 		}
@@ -273,6 +272,7 @@ func (s *Service) convertAlerts(
 			!slices.ContainsFunc(starts, source.StartsAt.Equal) {
 			describedStarts[source.getKey()] = append(starts, source.StartsAt)
 			source.Query = shortenText(strings.TrimSpace(alert.Query), maxQueryLength)
+			identity := labels.NewBuilder(s.options.Ruler.RemoveAddedLabels(alert.Labels))
 			source.Labels = shortenText(identity.Del(labels.AlertName).Labels().String(), maxSummaryLength)
 			source.Summary = shortenText(cmp.Or(alert.Annotations["summary"], alert.Annotations["description"]), maxSummaryLength)
 		}

@@ -40,6 +40,8 @@ type postedAlert struct {
 	StartsAt     time.Time         `json:"startsAt"`
 	EndsAt       time.Time         `json:"endsAt"`
 	GeneratorURL string            `json:"generatorURL"`
+
+	isRepeated, isResolved bool
 }
 
 // alertSender sends alerts to the configured Alertmanagers. Unlike the notifier of Prometheus, it returns the outcome.
@@ -49,6 +51,7 @@ type alertSender struct {
 	externalURL             *url.URL // Empty if it is not configured.
 	sentCounts, errorCounts *prometheus.CounterVec
 	logger                  *slog.Logger
+	hasCatalog              func() bool // Whether this node would know of a new owner of its alerts.
 }
 
 func newAlertSender(options config.Rules, registerer prometheus.Registerer, logger *slog.Logger) (*alertSender, error) {
@@ -87,7 +90,7 @@ func (s *alertSender) getCounters(target *url.URL) (sentCount, errorCount promet
 // postBatches stops at the first batch of alerts that fails.
 func (s *alertSender) postBatches(ctx context.Context, target *url.URL, alerts []postedAlert) (err error) {
 	defer admission.RecoverPanic(&err)
-	for batch := range slices.Chunk(alerts, maxPostedAlertCount) {
+	for batch := range slices.Chunk(s.removeUnconfirmedAlerts(ctx, target, alerts), maxPostedAlertCount) {
 		if err := s.postBatch(ctx, target, batch); err != nil {
 			return err
 		}
@@ -154,15 +157,17 @@ func (s *Service) FormatLink(tenant, view string, parameters url.Values) string 
 }
 
 func (s *Service) convertNotifications(tenant string, notifications []Notification) []postedAlert {
-	alerts, expiry := make([]postedAlert, len(notifications)), s.getTime().Add(4*ResendInterval)
+	alerts, now := make([]postedAlert, len(notifications)), s.getTime()
 	for index, source := range notifications {
+		source = source.addDelay(now)
 		builder := labels.NewBuilder(labels.FromMap(s.options.Config.ExternalLabels))
 		for name, value := range source.Labels {
 			builder.Set(name, value)
 		}
 		alerts[index] = postedAlert{
 			Labels: builder.Set(TenantLabel, getTenantLabel(tenant)).Labels().Map(), Annotations: source.Annotations,
-			StartsAt: source.StartsAt, EndsAt: cmp.Or(source.EndsAt, expiry),
+			StartsAt: source.StartsAt, EndsAt: cmp.Or(source.EndsAt, now.Add(4*ResendInterval)),
+			isRepeated: source.isRepeated, isResolved: !source.EndsAt.IsZero(),
 			GeneratorURL: s.FormatLink(tenant, "alerts", url.Values{"search": {source.Labels[labels.AlertName]}}),
 		}
 		if source.Query == "" {

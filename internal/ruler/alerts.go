@@ -37,6 +37,11 @@ type alert struct {
 	WaitingFor   []string `cbor:",omitempty"` // The late origins that keep the state.
 	// IncompleteTimes has the times, in nanoseconds, at which the recorded series that the alert reads can lack late data.
 	IncompleteTimes model.TimeRange `cbor:",omitzero"`
+	Delay           time.Duration   `cbor:",omitempty"` // The group's wait for data at FiredAt.
+	// UndecidedUntil is the time until which the alert keeps its state, because its range has expired records.
+	UndecidedUntil int64 `cbor:",omitempty"`
+	// Fingerprints has that of the labels of its last true evaluation, and then those of its earlier labels.
+	Fingerprints []uint32 `cbor:",omitempty"`
 }
 
 func (a *alert) getState() rules.AlertState {
@@ -79,7 +84,7 @@ func advanceAlerts(
 	byLabels, episodes := make(map[string]*alert, len(previous)), map[string][]alert{}
 	for _, current := range previous {
 		if key := formatAlertKey(&current); current.ResolvedAt == 0 {
-			byLabels[key] = &current
+			byLabels[key] = joinMaskedAlerts(byLabels[key], &current)
 		} else {
 			episodes[key] = append(episodes[key], current)
 		}
@@ -88,9 +93,13 @@ func advanceAlerts(
 		current.ActiveAt, current.LastTrueAt = timeMillis, timeMillis
 		earlier := cmp.Or(byLabels[key], current)
 		current.ActiveAt, current.IncompleteTimes = earlier.ActiveAt, earlier.IncompleteTimes
-		if timeMillis-current.ActiveAt >= time.Duration(rule.For).Milliseconds() {
-			current.FiredAt = cmp.Or(earlier.FiredAt, timeMillis)
-		} else if earlier.FiredAt != 0 { // An edit has raised rule.For.
+		current.Fingerprints = joinFingerprints(current.Fingerprints, earlier.Fingerprints)
+		switch {
+		case current.UndecidedUntil > timeMillis:
+			current.ActiveAt, current.WaitingFor = timeMillis, []string{expiredRecordsName}
+		case timeMillis-current.ActiveAt >= time.Duration(rule.For).Milliseconds():
+			current.FiredAt, current.Delay = cmp.Or(earlier.FiredAt, timeMillis), earlier.Delay
+		case earlier.FiredAt != 0: // An edit has raised rule.For.
 			earlier.ResolvedAt = timeMillis
 			episodes[key] = append(episodes[key], *earlier)
 		}

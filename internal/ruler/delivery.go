@@ -122,9 +122,11 @@ func (d *Delivery) postNextTransitions(ctx context.Context, histories []alertHis
 	alerts, postedTimes := make([]Notification, len(histories)), make(map[string]int64, len(histories))
 	deliveredTime := d.getDelivered().Alertmanager
 	for index, history := range histories {
-		remaining := history.listTransitionsAfter(max(deliveredTime, d.postedTimes[history.key]))
+		postedTime := max(deliveredTime, d.postedTimes[history.key])
+		remaining := history.listTransitionsAfter(postedTime)
 		hasMore, postedTimes[history.key] = hasMore || len(remaining) > 1, remaining[0].getTransitionTime()
 		alerts[index], alerts[index].Annotations = remaining[0], map[string]string{}
+		alerts[index].isRepeated = remaining[0].getTransitionTime() <= postedTime
 		maps.Copy(alerts[index].Annotations, d.annotations[history.key])
 		maps.Copy(alerts[index].Annotations, remaining[0].Annotations)
 	}

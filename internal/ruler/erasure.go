@@ -2,8 +2,10 @@ package ruler
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -79,25 +81,51 @@ func continueMaskedAlerts(maskers []*redact.Masker, previous []alert, active map
 		}
 		return labels.FromMap(maskedLabels).String()
 	}
-	isKnown, endedAlerts := map[string]bool{}, map[string]alert{}
-	for _, earlier := range previous {
-		if key := formatAlertKey(&earlier); len(maskers) > 0 && earlier.ResolvedAt == 0 {
-			if isKnown[key] = true; active[key] == nil {
-				endedAlerts[formatMaskedKey(&earlier)] = earlier
+	isKnown := indexUnresolvedAlerts(previous)
+	newKeys := slices.DeleteFunc(slices.Collect(maps.Keys(active)), func(key string) bool { return isKnown[key] })
+	if len(newKeys) == 0 {
+		return previous
+	}
+	// The series with the former labels stays within the rule's range for a while, so the original can still be active.
+	byMaskedKey, byFingerprint := map[string]*alert{}, map[uint32]*alert{}
+	for index := range previous {
+		if earlier := &previous[index]; earlier.ResolvedAt == 0 {
+			if len(maskers) > 0 {
+				byMaskedKey[formatMaskedKey(earlier)] = earlier
+			}
+			// Only this tells the original labels once the masker has gone. Without a mask, a match is a collision.
+			if redact.ContainsMask([]byte(formatAlertKey(earlier))) {
+				for _, fingerprint := range earlier.Fingerprints {
+					byFingerprint[fingerprint] = earlier
+				}
 			}
 		}
 	}
 	previous = slices.Clip(previous) // It is immutable.
-	for key, current := range active {
-		if len(endedAlerts) == 0 || isKnown[key] {
-			continue
+	for _, key := range newKeys {
+		current := active[key]
+		earlier := byMaskedKey[formatMaskedKey(current)]
+		for _, fingerprint := range current.Fingerprints {
+			earlier = cmp.Or(earlier, byFingerprint[fingerprint])
 		}
-		if earlier, exists := endedAlerts[formatMaskedKey(current)]; exists {
-			earlier.Labels = current.Labels
-			previous = append(previous, earlier)
+		if earlier != nil {
+			previous = append(previous, *earlier)
+			previous[len(previous)-1].Labels = current.Labels
 		}
 	}
 	return previous
+}
+
+// joinMaskedAlerts returns one alert for two unresolved ones whose labels MaskState has made equal. first can be nil.
+func joinMaskedAlerts(first, second *alert) *alert {
+	if first == nil {
+		return second
+	}
+	if second.ActiveAt < first.ActiveAt || second.ActiveAt == first.ActiveAt && second.LastTrueAt > first.LastTrueAt {
+		first, second = second, first
+	}
+	first.Fingerprints = joinFingerprints(first.Fingerprints, second.Fingerprints)
+	return first
 }
 
 // listMaskers returns those of the rules and of the running erasures of the tenant.

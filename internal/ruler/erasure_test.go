@@ -5,7 +5,9 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
+	commonmodel "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/epochstore/epochstore/internal/recordlog"
@@ -87,6 +89,63 @@ func TestAlertKeepsItsStartWhenItsLabelGetsOrLosesAMask(t *testing.T) {
 		if len(alerts) != 1 || alerts[0].ActiveAt != testCase.expectedActiveAt ||
 			!maps.Equal(alerts[0].Labels, testCase.after) {
 			t.Errorf("case=%+v gives the unresolved alerts=%+v", testCase, alerts)
+		}
+	}
+}
+
+// maskedGroup evaluates one rule whose series has the label user.
+type maskedGroup struct {
+	state   groupState
+	maskers []*redact.Masker
+}
+
+func (g *maskedGroup) evaluateRule(labelSets ...map[string]string) {
+	rule, active := &rulefile.Rule{}, map[string]*alert{}
+	rule.For = commonmodel.Duration(time.Millisecond)
+	for _, alertLabels := range labelSets {
+		current := &alert{Labels: alertLabels, Fingerprints: []uint32{(&Service{}).ComputeFingerprint(alertLabels)}}
+		active[formatAlertKey(current)] = current
+	}
+	g.state.Time++
+	previous := continueMaskedAlerts(g.maskers, g.state.indexRules()[""].Alerts, active)
+	g.state.Rules = []ruleState{{Alerts: advanceAlerts(rule, previous, active, g.state.Time, func([]*alert) {})}}
+}
+
+func TestAlertFiresThroughoutAMaskAndResolvesEachFingerprint(t *testing.T) {
+	masker, _ := redact.Compile([]redact.Rule{{Attribute: "user"}}, []byte("key"))
+	plain := map[string]string{"user": "asha"}
+	masked, _ := masker.MaskLabels(plain)
+	for _, restartIndex := range []int{-1, 0, 1, 2, 3} {
+		var current maskedGroup
+		current.evaluateRule(plain)
+		current.evaluateRule(plain)
+		current.maskers = []*redact.Masker{masker}
+		// Both series are in the range for a while. At last an erasure ends, and the value returns.
+		for index, labelSets := range [][]map[string]string{{plain, masked}, {plain, masked}, {masked}, {masked, plain}} {
+			if index == restartIndex {
+				data, _, _ := MaskState(masker, wire.Marshal(current.state), true)
+				loaded, _ := decodeState(recordlog.Record{Body: data})
+				current.state = *loaded
+			}
+			if index == 3 {
+				current.maskers = nil
+			}
+			current.evaluateRule(labelSets...)
+			firing := slices.DeleteFunc(current.state.listNotifications(), func(other Notification) bool {
+				return !other.EndsAt.IsZero() || other.StartsAt.UnixMilli() != 2
+			})
+			if len(firing) != len(labelSets) {
+				t.Fatalf("restart_index=%d: evaluation %d has state=%+v", restartIndex, index, current.state)
+			}
+		}
+		current.evaluateRule(masked)
+		data, _, _ := MaskState(masker, wire.Marshal(current.state), true) // The resolution of plain is undelivered.
+		loaded, _ := decodeState(recordlog.Record{Body: data})
+		current.state = *loaded
+		current.evaluateRule()
+		transitions := listHistories(current.state.listNotifications())[0].transitions
+		if last := transitions[len(transitions)-1]; !slices.Contains(last.EndedFingerprints, (&Service{}).ComputeFingerprint(plain)) {
+			t.Errorf("restart_index=%d: resolution=%+v lacks the fingerprint from before the mask", restartIndex, last)
 		}
 	}
 }

@@ -104,7 +104,7 @@ func (e *evaluation) evaluateRule(
 	if rule.Record != "" {
 		samples, err = e.recordSamples(ctx, rule)
 	} else {
-		result.Alerts, err = e.computeAlerts(ctx, rule, previous.Alerts)
+		result.Alerts, err = e.computeAlerts(ctx, rule, previous.Alerts, previous.Query != rule.Expr)
 		samples = buildAlertSamples(result.Alerts, e.getQueryTime().UnixMilli())
 	}
 	if err != nil {
@@ -124,7 +124,9 @@ func (e *evaluation) recordSamples(ctx context.Context, rule *rulefile.Rule) (pr
 		Eval(ctx, e.group.QueryOffset, e.time, runQuery, nil, e.group.Limit)
 }
 
-func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, previous []alert) ([]alert, error) {
+func (e *evaluation) computeAlerts(
+	ctx context.Context, rule *rulefile.Rule, previous []alert, isEdited bool,
+) ([]alert, error) {
 	samples, err := e.runRuleQuery(ctx, rule)
 	if err != nil {
 		return nil, err
@@ -138,11 +140,20 @@ func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, pre
 	if err != nil {
 		return nil, err
 	}
+	for _, current := range active {
+		current.Fingerprints = []uint32{e.ComputeFingerprint(current.Labels)}
+	}
 	previous = continueMaskedAlerts(maskers, continueEditedAlerts(e.editedAlerts, previous, active), active)
+	e.delayAbsenceAlerts(rule, previous, active, isEdited)
 	finder := lateOriginFinder{evaluation: e, rule: rule}
 	alerts := advanceAlerts(rule, previous, active, e.time.UnixMilli(), func(unresolved []*alert) {
-		err = finder.holdAlerts(ctx, unresolved)
+		if err = finder.holdAlerts(ctx, slices.Clone(unresolved)); err == nil {
+			err = e.holdExpiredAlerts(rule, unresolved, isEdited, func(timeMillis int64) (map[string]*alert, error) {
+				return e.expandEarlierAlerts(ctx, rule, previous, timeMillis)
+			})
+		}
 	})
+	e.setDelays(alerts, e.getTime())
 	next := ruleState{Alerts: e.pruneAlerts(alerts, true)}
 	if next.getSizeBytes() > e.getAlertLimitBytes()/2 { // The repetition of a resolution is optional.
 		next.Alerts = e.pruneAlerts(alerts, false)

@@ -21,6 +21,8 @@ const minPollInterval, maxPollInterval = 100 * time.Millisecond, 10 * time.Secon
 type inputs struct {
 	snapshot  catalog.Snapshot
 	isCovered bool
+	// coverageLead is the time by which coverage is ahead of the query time.
+	coverageLead time.Duration
 	// lateOrigins has ownOriginCount that coverage shows, and then those of the upstream groups.
 	lateOrigins    []lateOrigin
 	ownOriginCount int
@@ -89,7 +91,7 @@ func (w *inputWait) poll(ctx context.Context) (result inputs, delay time.Duratio
 	if remaining := w.deadline.Sub(w.getTime()); shortfall > 0 && remaining > 0 {
 		return result, min(max(shortfall, minPollInterval), maxPollInterval, remaining), nil
 	}
-	result.isCovered, result.ownOriginCount = shortfall <= 0, len(result.lateOrigins)
+	result.isCovered, result.coverageLead, result.ownOriginCount = shortfall <= 0, -shortfall, len(result.lateOrigins)
 	now := w.getTime()
 	if w.group.canReadOwnResults() && !w.checkResults(&result, w.group, w.own, now) {
 		return result, minPollInterval, nil
@@ -115,7 +117,7 @@ func (g *group) hasExpiredInputs(snapshot catalog.Snapshot, queryTime time.Time)
 func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfall time.Duration) {
 	selectors, queryTime := w.group.set.listInputs(w.group.Rules...), w.time.Add(-w.group.QueryOffset).UnixNano()
 	if len(selectors) == 0 {
-		return 0
+		return min(w.time.Sub(w.getTime()), 0) // It needs no data.
 	}
 	var scope serviceScope
 	for _, selector := range selectors {

@@ -21,6 +21,11 @@ type Notification struct {
 	StartsAt            time.Time
 	EndsAt              time.Time // Zero while it fires.
 	Query               string    // The condition.
+	// EndedFingerprints has those with which a resolved alert has fired. After a mask, they are not all that of Labels.
+	EndedFingerprints []uint32
+
+	delay      time.Duration // See addDelay.
+	isRepeated bool          // Alertmanager has already got this transition.
 }
 
 // getTransitionTime returns the end of n, or its start while it fires, in Unix milliseconds.
@@ -50,7 +55,7 @@ func listHistories(episodes []Notification) (histories []alertHistory) {
 		case last.EndsAt.Before(episode.StartsAt):
 			byKey[key] = append(earlier, episode)
 		case episode.EndsAt.IsZero() || episode.EndsAt.After(last.EndsAt):
-			episode.StartsAt = last.StartsAt
+			episode.StartsAt, episode.delay = last.StartsAt, last.delay
 			*last = episode
 		}
 	}
@@ -58,7 +63,7 @@ func listHistories(episodes []Notification) (histories []alertHistory) {
 		history := alertHistory{key: key}
 		for _, episode := range byKey[key] {
 			firing := episode
-			firing.EndsAt = time.Time{}
+			firing.EndsAt, firing.EndedFingerprints = time.Time{}, nil
 			if history.transitions = append(history.transitions, firing); !episode.EndsAt.IsZero() {
 				history.transitions = append(history.transitions, episode)
 			}
@@ -121,12 +126,14 @@ func convertMillis(timeMillis int64) time.Time {
 }
 
 func (s *groupState) listNotifications() (notifications []Notification) {
+	isCurrent := s.indexCurrentFingerprints()
 	for _, rule := range s.Rules {
 		for _, current := range rule.Alerts {
 			if current.FiredAt != 0 {
 				notifications = append(notifications, Notification{
 					Labels: current.Labels, Annotations: current.Annotations, Query: rule.Query,
 					StartsAt: convertMillis(current.FiredAt), EndsAt: convertMillis(current.ResolvedAt),
+					EndedFingerprints: current.listEndedFingerprints(isCurrent), delay: current.Delay,
 				})
 			}
 		}
@@ -144,7 +151,7 @@ func (r *runner) sendAlerts(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		// A node that has been cut off for longer would contradict the group's new owner without end.
+		// A node that is cut off cannot resolve its alerts, so they must expire at some time.
 		current, last := r.group.Load(), r.progress.Load()
 		if delay = ResendInterval; last.state != nil && !last.state.isFinal() &&
 			r.getTime().Sub(last.advancedAt) < current.Interval+maxBacklog {

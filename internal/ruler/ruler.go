@@ -84,6 +84,7 @@ func NewService(options Options) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	sender.hasCatalog = options.Control.HasReadLease
 	s := &Service{
 		options: options, sender: sender, tenants: map[string]*tenantRunners{},
 		coverages:  cache.New[coverageKey, []coverage.Coverage](coverageCacheBytes),

@@ -6,16 +6,15 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
+- [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
-- [Listings merge series that a query separates](listing-merges-series.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A label that a query has renamed keeps an erased value](renamed-label-keeps-erased-value.md)
-- [The margins of redundant servers make large instant queries fail](replica-margins-exceed-query-memory.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
@@ -43,6 +42,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [A recurring stop of the requests is no cause](investigation-recurring-stop.md)
 - [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
+- [Listings merge series that a query separates](listing-merges-series.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [Lost nodes acknowledge batches after a recovery](lost-nodes-acknowledge-after-recovery.md)
 - [Numbered batches of changing hosts need a source](numbered-batches-of-changing-hosts-need-a-source.md)
@@ -59,6 +59,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Slow nodes that stay in service delay the others](slow-nodes-that-stay-in-service.md)
 - [One stale answer of the bucket lost a backup or its objects](stale-read-releases-abandoned-backup.md)
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
+- [A pair of servers with the label `replica` counts twice](thanos-replica-counts-twice.md)
 - [Two old disks beside a down voter lose batches](two-old-disks-beside-down-voter.md)
 - [A VM that is reverted with its memory can lose batches](vm-reverted-with-memory.md)
 - [A majority waits if one zone fails as another returns](zone-swap-stalls-majority.md)
@@ -97,6 +98,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One bad URL made the agent quarantine valid batches, or stop](agent-with-one-bad-url.md)
 - [An alert was paged with the cause of an unrelated fault](alert-gets-cause-of-unrelated-fault.md)
 - [Listings of alerts and answers of MCP tools reserved no memory](alert-listing-exceeds-memory.md)
+- [Every alert bypassed Alertmanager's `group_wait`](alerts-bypass-group-wait.md)
 - [No alert fired for two failures that remove a node's metrics](alerts-miss-absent-metrics.md)
 - [Three failures had no firing alert](alerts-miss-lasting-failures.md)
 - [No alert fired without the catalog](alerts-silent-without-catalog.md)
@@ -170,6 +172,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [CSV exports had spreadsheet formulas](csv-export-has-formulas.md)
 - [A shard kept a leader that readers could not reach](cut-link-beside-slow-voter.md)
 - [A cut-off host was retired by chance](cut-off-host-is-retired-by-noise.md)
+- [A cut-off node resolved firing alerts, and fired resolved ones](cut-off-node-contradicts-alerts.md)
 - [A node with a damaged log reported safe under a catalog leader of 0.3.0](damage-unreported-under-old-leader.md)
 - [The status counted copies that the scrub had found damaged](damaged-copies-small-cases-status.md)
 - [One damaged manifest file stopped the deletion of all archived parts](damaged-manifest-stops-expiry.md)
@@ -203,6 +206,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An empty snapshot ID read without a pin](empty-snapshot-reads-unpinned.md)
 - [An empty value lost the rest of its line](empty-value-deletes-rest-of-line.md)
 - [An end of an instance hid its undelivered records](end-hides-backlog.md)
+- [An episode had the wrong start, or was split](episode-omits-start-of-late-alert.md)
 - [An equal row of another batch stood for a lost row](equal-row-stands-for-lost-row.md)
 - [A limited erasure masked arriving records outside its scope](erasure-masks-records-outside-its-scope.md)
 - [An erasure masked unrelated incidents and numbers](erasure-masks-unrelated-incident.md)
@@ -424,6 +428,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A lost object stopped an erasure for ever](lost-object-blocks-erasure.md)
 - [One batch with many services stopped all flushes](many-services-stop-all-flushes.md)
 - [Thousands of tenants exhausted a replacement node](many-tenants-kill-replacement-node.md)
+- [A series outlived its staleness marker beside a dead Prometheus](marker-beside-dead-replica-is-dropped.md)
+- [A mask restarted an alert, or kept its incident open](mask-changes-identity-of-alert.md)
 - [A mask made a JSON body invalid](mask-makes-json-body-invalid.md)
 - [A masked label matched another series](mask-matches-other-series.md)
 - [A changed mask hid the stored rows of a resend](masked-retry-doubles.md)
@@ -549,6 +555,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Replaced origins were reported as forgotten](replaced-origins-are-reported-as-forgotten.md)
 - [A replacement counted on a node that had stopped too](replacement-beside-silent-node.md)
 - [The replacement of a closed pod retired a stalled host](replacement-of-closed-instance-replaces-stalled-host.md)
+- [The margins of redundant servers made large instant queries fail](replica-margins-exceed-query-memory.md)
 - [A report that was dated before retention was deleted](report-dated-before-retention.md)
 - [Old events have the time of their cell](report-dates-onset-by-cell.md)
 - [A report kept a value that a pattern had selected by its context](report-keeps-pattern-value.md)

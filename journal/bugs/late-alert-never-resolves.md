@@ -9,8 +9,7 @@ Alertmanager, and the incident stayed open.
 
 **Cause.** A label set without a stored start took that of its episode, so its resolution counted as that of an earlier firing.
 
-**Fix.** Each firing label set stores its own start. Without one, as after a change by 0.5.0, any resolution ends it. The episode keeps its
-start, by which a running investigation finds it; that is the known issue `episode_omits_start_of_late_alert`.
+**Fix.** Each firing label set stores its own start. Without one, as after a change by 0.5.0, any resolution ends it.
 
 **Cost.** About 25 bytes for each firing label set.
 

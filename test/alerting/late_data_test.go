@@ -11,6 +11,7 @@ import (
 	commonmodel "github.com/prometheus/common/model"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
@@ -143,6 +144,12 @@ func TestIncompleteRecordedSamplesResolveNoAlert(t *testing.T) {
 	pages.requireUnresolved(t, store, nil, 5*time.Second)
 	late.isCutOff.Store(false)
 	pages.requireUnresolved(t, store, nil, 10*time.Second)
+	var vector commonmodel.Vector
+	var violation error
+	if runQuery(t, store, "min_over_time(queue_depth:max[1d]) < 90", time.Now(), &vector); len(vector) > 0 {
+		violation = fmt.Errorf("a recorded sample has value=%v after its data has arrived", vector[0].Value)
+	}
+	knownbugtest.ExpectFailure(t, "incomplete_samples_stay_low", violation)
 	late.isHealthy.Store(true)
 	for _, alertLabels := range alerts {
 		pages.waitForAlert(t, alertLabels, commonmodel.AlertResolved)

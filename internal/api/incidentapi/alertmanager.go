@@ -41,7 +41,7 @@ func (a *webhookAlert) convert() ruler.Notification {
 			result.EndsAt = time.Now()
 		}
 	}
-	return result
+	return result.RemoveDelay()
 }
 
 func (h handlers) receiveAlerts(request *http.Request) (any, error) {
