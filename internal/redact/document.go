@@ -34,6 +34,7 @@ type jsonContext struct {
 	isCollected  bool // A row has had it under the key of an attribute rule.
 	isUserData   bool // It is that of an attribute or of a filter, and can have any type.
 	isSelected   bool // By an attribute rule.
+	isElement    bool // It is in an array.
 }
 
 // MaskJSON masks a document of the store so that it still decodes: it keeps times, IDs, field names and the store's own
@@ -53,38 +54,6 @@ func (m *Masker) MaskJSON(document []byte) (maskedDocument []byte, isChanged boo
 	return maskedDocument, true
 }
 
-// isNotesField reports whether a field of an incident has what people have written. That belongs to no service.
-func isNotesField(context jsonContext) bool { return context.name == "entries" || context.isNote }
-
-// namesScopedService is CanBeQuotedBy for the fields of document that the store has written.
-func (m *Masker) namesScopedService(document gjson.Result) bool {
-	hasName := len(m.scope.Services) == 0
-	if !hasName {
-		m.visitChildren(document, jsonContext{}, func(_, value gjson.Result, context jsonContext) {
-			hasName = hasName || !isNotesField(context) && m.CanBeQuotedBy([]byte(value.Raw))
-		})
-	}
-	return hasName
-}
-
-// maskUnrelatedDocument masks an object that names no service of the scope. Its findings lose only the collected
-// values. An alert need not name its service, so the patterns apply to the other fields too.
-func (m *Masker) maskUnrelatedDocument(document gjson.Result) []byte {
-	resultMasker := m.WithScope(Scope{HasAllValues: true, isResult: true})
-	findingsMasker := &Masker{key: m.key, quotedValues: m.quotedValues, documentValues: m.documentValues}
-	var fields [][]byte
-	m.visitChildren(document, jsonContext{}, func(key, value gjson.Result, context jsonContext) {
-		masker := resultMasker
-		if isNotesField(context) {
-			masker = m.WithValuesOf([]byte(value.Raw))
-		} else if strings.HasSuffix(context.name, "findings") {
-			masker = findingsMasker
-		}
-		fields = append(fields, masker.appendValue([]byte(key.Raw+":"), value, context))
-	})
-	return slices.Concat([]byte("{"), bytes.Join(fields, []byte(",")), []byte("}"))
-}
-
 // visitChildren calls visit for each element of an array, with a key that does not exist, or for each field of an object.
 func (m *Masker) visitChildren(
 	parent gjson.Result, context jsonContext, visit func(key, value gjson.Result, _ jsonContext),
@@ -97,7 +66,9 @@ func (m *Masker) visitChildren(
 	})
 	parent.ForEach(func(key, value gjson.Result) bool {
 		if parent.IsArray() {
-			visit(gjson.Result{}, value, context)
+			elementContext := context
+			elementContext.isElement = true
+			visit(gjson.Result{}, value, elementContext)
 			return true
 		}
 		name := strings.ToLower(strings.ReplaceAll(key.Str, "_", ""))
@@ -106,6 +77,7 @@ func (m *Masker) visitChildren(
 		hasSelectedKey := isAttribute && m.matchesField(key.Str, context.name == "group")
 		visit(key, value, jsonContext{
 			name:        name,
+			isElement:   context.isElement,
 			isNote:      !isAttribute && (name == "text" && context.name == "entries" || name == "confirmedcause"),
 			isCollected: context.isCollected || hasSelectedKey,
 			isStructural: !isAttribute && (slices.Contains(structuralKeys, name) ||
@@ -131,9 +103,14 @@ func (m *Masker) WithValuesOf(document []byte) *Masker {
 
 func (m *Masker) appendSelectedValues(values []string, value gjson.Result, context jsonContext) []string {
 	switch {
+	case m.isUnrelatedAlert(value, context):
 	case value.Type == gjson.JSON:
 		m.visitChildren(value, context, func(_, child gjson.Result, childContext jsonContext) {
-			values = m.appendSelectedValues(values, child, childContext)
+			masker := m
+			if childContext.isElement && !context.isElement && !m.CanBeQuotedBy([]byte(child.Raw)) {
+				masker = m.WithCollector(nil) // It can be the evidence of another service.
+			}
+			values = masker.appendSelectedValues(values, child, childContext)
 		})
 	case context.isSelected:
 		if values = append(values, value.String()); context.isCollected {
@@ -156,6 +133,8 @@ func (m *Masker) appendValue(buffer []byte, value gjson.Result, context jsonCont
 		context.isSelected = false
 	}
 	switch {
+	case m.isUnrelatedAlert(value, context):
+		return append(buffer, m.maskUnrelatedAlert(value, context)...)
 	case value.Type == gjson.JSON:
 		buffer = append(buffer, value.Raw[0])
 		count := 0

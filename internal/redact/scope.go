@@ -2,7 +2,6 @@ package redact
 
 import (
 	"bytes"
-	"encoding/json"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -72,10 +71,7 @@ func (m *Masker) ForRuleRows() *Masker {
 
 // CanBeQuotedBy reports whether a report can quote a record of the scope: it names the service of each.
 func (m *Masker) CanBeQuotedBy(report []byte) bool {
-	return len(m.scope.Services) == 0 || slices.ContainsFunc(m.scope.Services, func(service string) bool {
-		encodedName, _ := json.Marshal(service) //nolint:errchkjson // A string always encodes.
-		return bytes.Contains(report, encodedName[1:len(encodedName)-1])
-	})
+	return len(m.scope.Services) == 0 || m.namesServiceOutside(string(report), nil)
 }
 
 // isOutsideResultScope reports whether the value of a selected label is from no record of the scope.

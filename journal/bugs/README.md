@@ -393,6 +393,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A partitioned or paused leader ignored an acknowledged redaction rule](leader-without-catalog-ignores-redaction-rule.md)
 - [A lease of 290 years expired in 1732](lease-overflows-expiry-time.md)
 - [Two checkers had been loosened after they failed](lenient-promise-checkers.md)
+- [An erasure with `--service` masked the alerts of other services](limited-erasure-masks-alerts-of-other-services.md)
 - [A limited erasure reset an unrelated alert](limited-erasure-resolves-unrelated-alert.md)
 - [The test of reservations failed once under load](live-heap-test-failed-under-load.md)
 - [A lagging host was retired by one marker, or with another gateway](live-origin-is-retired.md)
