@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"iter"
+	"slices"
 )
 
 var isBase64Byte = newByteSet("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/-_")
@@ -51,9 +52,11 @@ func locateInBase64(text []byte, start int, decodedRange byteRange) byteRange {
 	return result
 }
 
+// contextLength holds a card number with its separators, and what tells it from a hash.
+const contextLength = 96
+
 // appendEncodedCardRanges appends the base64 of the card numbers in text.
 func appendEncodedCardRanges(ranges []byteRange, text []byte) []byteRange {
-	const contextLength = 96 // It holds a card number with its separators, and what tells it from a hash.
 	for offset := range findDigitQuads(text) {
 		start, end := offset, offset
 		for start > max(offset-contextLength, 0) && isBase64Byte[text[start-1]] {
@@ -67,6 +70,66 @@ func appendEncodedCardRanges(ranges []byteRange, text []byte) []byteRange {
 			if location := locateInBase64(text, start, card); location.start <= offset && offset < location.end {
 				ranges = append(ranges, location)
 			}
+		}
+		ranges = appendWrappedCardRanges(ranges, text, offset)
+	}
+	return ranges
+}
+
+// lineBreaks are those of MIME and PEM, also as JSON escapes them. No suffix precedes a longer one.
+var lineBreaks = [...][]byte{[]byte("\r\n"), []byte("\n"), []byte(`\r\n`), []byte(`\n`)}
+
+// measureLineBreak returns the length of the line break that hasAffix finds in text, or zero.
+func measureLineBreak(text []byte, hasAffix func(text, affix []byte) bool) int {
+	for _, lineBreak := range lineBreaks {
+		if hasAffix(text, lineBreak) {
+			return len(lineBreak)
+		}
+	}
+	return 0
+}
+
+// listWrappedOffsets returns the offsets of the base64 around the group at groupOffset, across line breaks, from the
+// start of a group on.
+func listWrappedOffsets(text []byte, groupOffset int) (offsets []int) {
+	for end := groupOffset; len(offsets) < contextLength; end-- {
+		if end -= measureLineBreak(text[:end], bytes.HasSuffix); end == 0 || !isBase64Byte[text[end-1]] {
+			break
+		}
+		offsets = append(offsets, end-1)
+	}
+	offsets = offsets[:len(offsets)/4*4]
+	slices.Reverse(offsets)
+	for offset, limit := groupOffset, len(offsets)+contextLength; len(offsets) < limit; offset++ {
+		if offset += measureLineBreak(text[offset:], bytes.HasPrefix); offset == len(text) || !isBase64Byte[text[offset]] {
+			break
+		}
+		offsets = append(offsets, offset)
+	}
+	return offsets
+}
+
+// appendWrappedCardRanges appends the lines of a card number that has the group at groupOffset and a line break.
+func appendWrappedCardRanges(ranges []byteRange, text []byte, groupOffset int) []byteRange {
+	if !bytes.ContainsAny(text[max(groupOffset-contextLength, 0):min(groupOffset+contextLength, len(text))], "\n\\") {
+		return ranges
+	}
+	offsets := listWrappedOffsets(text, groupOffset)
+	word := make([]byte, len(offsets))
+	for index, offset := range offsets {
+		word[index] = text[offset]
+	}
+	for _, card := range appendCardRanges(nil, decodeBase64(word)) {
+		location := locateInBase64(word, 0, card)
+		cardOffsets := offsets[location.start:location.end]
+		if !slices.Contains(cardOffsets, groupOffset) {
+			continue
+		}
+		for index, offset := range cardOffsets {
+			if index == 0 || offset != cardOffsets[index-1]+1 {
+				ranges = append(ranges, byteRange{offset, offset})
+			}
+			ranges[len(ranges)-1].end++
 		}
 	}
 	return ranges
