@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
 )
 
 const (
@@ -52,6 +53,8 @@ type Erasure struct {
 	// MasksResults is true from the last scan of ErasingRows on if that reads the rows of GetResultSelector. It is false
 	// before model.Version060.
 	MasksResults bool `cbor:",omitempty"`
+	// LabelMatches is what that scan has found.
+	LabelMatches redact.LabelMatches `cbor:",omitzero"`
 
 	ErasureCounts
 	// ChangedTimes covers the tenant's rewritten parts. Epochs from FirstChangeEpoch to LastChangeEpoch have other rows in
@@ -168,6 +171,8 @@ type ErasureProgress struct {
 	LostParts                  int64 `cbor:",omitempty"`
 	HasIdentityMatches         bool  `cbor:",omitempty"`
 	HasRuleFileMatches         bool  `cbor:",omitempty"`
+
+	LabelMatches redact.LabelMatches `cbor:",omitzero"` // Only with Erasure.MasksResults.
 }
 
 // MaskCommand replaces a live Rewritten part, from the next epoch on, by one with the same rows and other values.
@@ -293,6 +298,7 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 	e.LostParts, e.Wait = e.LostParts+progress.LostParts, ""
 	e.HasIdentityMatches = e.HasIdentityMatches || progress.HasIdentityMatches
 	e.HasRuleFileMatches = e.HasRuleFileMatches || progress.HasRuleFileMatches
+	e.LabelMatches = e.LabelMatches.Union(progress.LabelMatches)
 }
 
 func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
@@ -303,6 +309,7 @@ func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
 	erasure.PartsDeletedAt, erasure.WritesEndedAt = 0, 0
 	if !erasure.IsRunning() {
 		erasure.SealedRules, erasure.SealedValues, erasure.EndedAt = nil, nil, c.getImportTime()
+		erasure.LabelMatches = redact.LabelMatches{Derived: erasure.LabelMatches.ListUnexplained()}
 	}
 }
 
@@ -421,7 +428,7 @@ func (c *contents) restartErasures() {
 	c.Erasures = slices.Clone(c.Erasures)
 	for index := range c.Erasures {
 		if erasure := &c.Erasures[index]; erasure.IsRunning() {
-			erasure.MasksResults = false
+			erasure.MasksResults, erasure.LabelMatches = false, redact.LabelMatches{}
 			c.setErasurePhase(erasure, ErasingRows)
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// The series that rules record have another signal, service or time than the rows from which they have their labels. A
-// limited erasure therefore scans them once it knows the values of its rows.
+// The series that rules record have another signal, service or time than the rows from which they have their labels, and
+// can have those under other names. An erasure therefore scans them once it knows the values of its rows.
 
 // maxResultDelay is how long after a row the result of a rule is taken to come from it.
 const maxResultDelay = 2 * time.Hour
@@ -31,9 +31,12 @@ func (e *Erasure) GetScanSelector() *Selector {
 
 func (c *contents) needsResultScan(erasure *Erasure) bool {
 	selector := &erasure.Selector
-	if c.ClusterVersion < model.Version060 || erasure.Phase != ErasingRows || erasure.MasksResults ||
-		erasure.MaskedRows == 0 ||
-		len(selector.Signals) == 0 && len(selector.Services) == 0 && selector.Times == model.AllTime {
+	canHaveCopies := erasure.MaskedRows > 0
+	if len(selector.Signals) == 0 && len(selector.Services) == 0 && selector.Times == model.AllTime {
+		// The first scan has masked all that needs no key or context.
+		canHaveCopies = len(erasure.AttributeHashes) > 0 || len(erasure.SealedValues) > 0
+	}
+	if c.ClusterVersion < model.Version060 || erasure.Phase != ErasingRows || erasure.MasksResults || !canHaveCopies {
 		return false
 	}
 	ruleState := Selector{Tenant: RuleStateTenantPrefix + selector.Tenant, Times: model.AllTime}

@@ -88,7 +88,12 @@ func TestOnlyTemplatesOfTheTenantsAlertsAreListed(t *testing.T) {
     annotations: {summary: "{{ $value }}"}}]}]`))
 	files := []catalog.RuleFile{{Tenant: "tenant", Name: "a", Content: content}}
 	for tenant, expected := range map[string]string{"tenant": "customer", "other": ""} {
-		names := ListTemplatedLabels(files, tenant, parser.NewParser(parser.Options{}))
+		var names []string
+		for _, rule := range ListRuleLabels(files, tenant, parser.NewParser(parser.Options{})) {
+			for _, derivation := range rule.Derivations {
+				names = append(names, derivation.Label)
+			}
+		}
 		if strings.Join(names, ",") != expected {
 			t.Errorf("tenant=%s has names=%v, expected %q", tenant, names, expected)
 		}

@@ -63,8 +63,8 @@ type Options struct {
 	// EraseDerived removes the values from what this node has derived from rows. Every node calls it in
 	// catalog.ErasingDerived and in catalog.DeletingCopies.
 	EraseDerived func(context.Context, catalog.Erasure, *redact.Masker) error
-	// ListTemplatedLabels returns the argument of redact.Masker.WithTemplatedLabels.
-	ListTemplatedLabels func(tenant string) []string
+	// ListRuleLabels returns the argument of redact.Masker.WithRuleLabels.
+	ListRuleLabels func(tenant string) []redact.RuleLabels
 	// MaskInternalRows is redact.Masker.MaskBlock for a tenant that passes catalog.Erasure.IsDerivedTenant.
 	MaskInternalRows func(*catalog.Erasure, *redact.Masker, *block.Block) (_ *block.Block, changedRowCount int, _ error)
 	// PurgeNode deletes what the catalog does not list on this node, the entries of each shard's log up to cuts, and

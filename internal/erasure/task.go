@@ -37,9 +37,10 @@ type scanResult struct {
 	MatchedTimes model.TimeRange
 	IdentityRows int64
 	ScannedBytes int64
-	IsLost       bool             // The part has no copy.
-	MatchedRules uint64           `cbor:",omitempty"`
-	SeriesSides  map[uint64]uint8 `cbor:",omitempty"` // By the hash of a series.
+	IsLost       bool                // The part has no copy.
+	MatchedRules uint64              `cbor:",omitempty"`
+	LabelMatches redact.LabelMatches `cbor:",omitzero"`
+	SeriesSides  map[uint64]uint8    `cbor:",omitempty"` // By the hash of a series.
 }
 
 func (r *scanResult) countMatchedRows() (rowCount int64) {
@@ -56,6 +57,7 @@ func (r *scanResult) addTo(progress *catalog.ErasureProgress) {
 	}
 	progress.ScannedParts, progress.ScannedBytes = progress.ScannedParts+1, progress.ScannedBytes+r.ScannedBytes
 	progress.HasIdentityMatches = progress.HasIdentityMatches || r.IdentityRows > 0
+	progress.LabelMatches = progress.LabelMatches.Union(r.LabelMatches)
 }
 
 func (t *scanTask) selectsBlock(info *part.BlockInfo) bool {
@@ -152,6 +154,9 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 		rows, counts.Changed, err = s.options.MaskInternalRows(&s.Erasure, s.masker.WithCollector(&s.values), rows)
 	} else {
 		rows, counts = s.masker.WithCollector(&s.values).MaskBlock(rows)
+	}
+	if s.Erasure.Phase == catalog.ErasingRows && s.Erasure.MasksResults {
+		s.result.LabelMatches = s.result.LabelMatches.Union(s.masker.FindLabelMatches(rows))
 	}
 	s.result.IdentityRows += int64(counts.KeptIdentity)
 	if counts.Changed > 0 {

@@ -26,8 +26,8 @@ func (n *node) createErasures() (err error) {
 		Shards: n.shards, Store: n.store,
 		PurgeNode: n.purgeDirectory, PurgeBucket: n.purgeBucket, Logger: n.options.Logger,
 		EraseDerived: n.eraseDerivedData, MaskInternalRows: derived.MaskRows,
-		ListTemplatedLabels: func(tenant string) []string {
-			return derived.ListTemplatedLabels(n.control.State().ListRuleFiles(), tenant, n.promQL.GetParser())
+		ListRuleLabels: func(tenant string) []redact.RuleLabels {
+			return derived.ListRuleLabels(n.control.State().ListRuleFiles(), tenant, n.promQL.GetParser())
 		},
 	})
 	return err

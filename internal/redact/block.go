@@ -343,11 +343,13 @@ func (m *Masker) maskSeries(data []byte) ([]byte, bool) {
 		isChanged = isChanged || isPartChanged
 	}
 	maskedAttributes, isPartChanged := m.maskMessage(resourceSchema, encodedAttributes, position{}) // The same field.
-	if !isChanged && !isPartChanged {
+	if isChanged = isChanged || isPartChanged; !isChanged && !m.masksDerivedLabels() {
 		return data, false
 	}
 	attributes := block.ParseAttributes(maskedAttributes, block.SeriesAttributeField)
-	m.maskTemplatedAttributes(encodedAttributes, attributes)
+	if !m.maskTemplatedAttributes(data, attributes) && !isChanged {
+		return data, false
+	}
 	slices.SortStableFunc(attributes, func(a, b block.Attribute) int { return strings.Compare(a.Key, b.Key) })
 	result := wire.AppendBytes(descriptor.AppendEncoded(nil), bounds)
 	for _, attribute := range attributes {

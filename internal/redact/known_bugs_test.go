@@ -29,10 +29,3 @@ func TestValueThatATemplateHasCutIsMasked(t *testing.T) {
 	maskedText := compileRules(t, redact.Rule{Value: value}).MaskProse(string(template))
 	knownbugtest.ExpectFailure(t, "template_keeps_words_of_value", checkAbsence(maskedText, "Asha"))
 }
-
-func TestLabelThatAQueryHasRenamedIsMasked(t *testing.T) {
-	const value = "asha@example.com"
-	masker := compileRules(t, redact.Rule{Attribute: "user.email"}).WithQuotedValues([]string{value})
-	maskedLabels, _ := masker.ForResult(0).MaskLabels(map[string]string{"__name__": "recorded", "customer": value})
-	knownbugtest.ExpectFailure(t, "renamed_label_keeps_erased_value", checkAbsence(maskedLabels["customer"], value))
-}

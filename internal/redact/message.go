@@ -190,8 +190,9 @@ func (m *Masker) maskField(current field, content []byte, context position) ([]b
 		return m.maskText(content, context.isIdentifier)
 	case messageField:
 		maskedContent, isChanged := m.maskMessage(current.message, content, context)
-		if isChanged && current.message == timeSeriesSchema {
-			maskedContent = m.maskTemplatedSeries(content, maskedContent)
+		if current.message == timeSeriesSchema && (isChanged || m.masksDerivedLabels()) {
+			maskedSeries, isCopyChanged := m.maskTemplatedSeries(content, maskedContent)
+			return maskedSeries, isChanged || isCopyChanged
 		}
 		return maskedContent, isChanged
 	case keyValueField:

@@ -3,6 +3,7 @@ package redact
 import (
 	"bytes"
 	"cmp"
+	"maps"
 
 	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
 	metricspb "go.opentelemetry.io/proto/otlp/metrics/v1"
@@ -144,7 +145,7 @@ func (m *Masker) maskLabel(label []byte) ([]byte, bool) {
 	})
 }
 
-// MaskLabels masks the labels of a series as MaskBlock does. It returns labels itself if nothing changes.
+// MaskLabels masks the labels of a result of rules as MaskBlock does. It returns labels itself if nothing changes.
 func (m *Masker) MaskLabels(labels map[string]string) (maskedLabels map[string]string, isChanged bool) {
 	if m == nil || !m.scope.hasJob([]byte(cmp.Or(labels[jobLabel], labels["service_name"]))) {
 		return labels, false
@@ -153,14 +154,13 @@ func (m *Masker) MaskLabels(labels map[string]string) (maskedLabels map[string]s
 	for name, value := range labels {
 		label := wire.AppendDelimitedField(wire.AppendDelimitedField(nil, labelNameNumber, name), labelValueNumber,
 			value)
-		label, isLabelChanged := m.maskLikeTenantRules(label, (*Masker).maskLabel)
+		label, _ = m.maskLikeTenantRules(label, (*Masker).maskLabel)
 		maskedName, maskedValue := parseLabel(label)
-		maskedLabels[string(maskedName)], isChanged = string(maskedValue), isChanged || isLabelChanged
+		maskedLabels[string(maskedName)] = string(maskedValue)
 	}
-	if !isChanged {
+	if m.WithScope(Scope{isRuleOutput: true}).maskTemplatedLabels(labels, maskedLabels); maps.Equal(labels, maskedLabels) {
 		return labels, false
 	}
-	m.maskTemplatedLabels(labels, maskedLabels)
 	return maskedLabels, true
 }
 

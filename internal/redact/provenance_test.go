@@ -124,7 +124,11 @@ func TestResultsOfRulesLoseOnlyTheValuesOfTheScope(t *testing.T) {
 }
 
 func TestTemplatedLabelOfAnAlertGetsTheMaskOfItsSource(t *testing.T) {
-	masker := compileRules(t, redact.Rule{Attribute: "app"}).WithTemplatedLabels([]string{"owner", "team"})
+	masker := compileRules(t, redact.Rule{Attribute: "app"}).WithRuleLabels([]redact.RuleLabels{{
+		Name: "A", Derivations: []redact.Derivation{
+			{Label: "owner", Kind: redact.AlertTemplate}, {Label: "team", Kind: redact.AlertTemplate},
+		},
+	}})
 	alert := map[string]string{
 		"__name__": "ALERTS", "alertname": "A", "app": "shop", "namespace": "shop", "owner": "team shop", "team": "web",
 	}

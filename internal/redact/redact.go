@@ -64,7 +64,8 @@ type Masker struct {
 	// quotedValues are those of an erasure, and documentValues those of the current document.
 	quotedValues, documentValues valueSet
 	collectedValues              valueSet        // quotedValues, and the short numbers that it lacks.
-	templatedLabels              []string        // See WithTemplatedLabels.
+	templatedLabels              []string        // Those of alerts that can be copies of their others.
+	provenance                   labelProvenance // See WithRuleLabels.
 	collector                    *ValueCollector // Optional.
 	tenantRules                  *Masker         // Optional. See WithTenantRules.
 	scope                        Scope

@@ -24,6 +24,8 @@ type Scope struct {
 	receiveTime int64 // Of a log record without a time.
 	isResult    bool  // See ForResult.
 	isRuleRows  bool  // See ForRuleRows.
+	// isRuleOutput is true if every series is from a rule, and isUnlimitedResult if that of ForRuleRows has had no limit.
+	isRuleOutput, isUnlimitedResult bool
 }
 
 // WithScope returns a Masker with the rules of m for the records in scope.
@@ -49,11 +51,11 @@ func (m *Masker) WithReceiveTime(timeNanos int64) *Masker {
 func (m *Masker) ForResult(timeNanos int64) *Masker {
 	switch scope := &m.scope; {
 	case !scope.isLimited():
-		return m
+		return m.WithScope(Scope{isRuleOutput: true})
 	case timeNanos >= scope.UnmaskedUntil || scope.UnmaskedUntil == 0:
 		return nil
 	default:
-		return m.WithScope(Scope{Services: scope.Services, HasAllValues: scope.HasAllValues, isResult: true})
+		return m.WithScope(Scope{Services: scope.Services, HasAllValues: scope.HasAllValues, isResult: true, isRuleOutput: true})
 	}
 }
 
@@ -65,7 +67,7 @@ func (m *Masker) ForRuleRows() *Masker {
 	}
 	return m.WithScope(Scope{
 		Signals: []model.Signal{model.Metrics}, Services: m.scope.Services, Times: m.scope.ResultTimes,
-		HasAllValues: true, isResult: true, isRuleRows: true,
+		HasAllValues: true, isResult: true, isRuleRows: true, isRuleOutput: true, isUnlimitedResult: !m.scope.isLimited(),
 	})
 }
 
@@ -126,7 +128,10 @@ func (s *Scope) hasOrigin(origin []byte) bool {
 	if !s.isRuleRows {
 		return s.hasService(service)
 	}
+	return isRuleOrigin(origin) && (string(service) == semconv.UnknownService || s.hasJob(service))
+}
+
+func isRuleOrigin(origin []byte) bool {
 	_, source, _ := block.SplitOriginAtSource(origin)
-	return bytes.HasPrefix(source, []byte(model.RuleSourcePrefix)) &&
-		(string(service) == semconv.UnknownService || s.hasJob(service))
+	return bytes.HasPrefix(source, []byte(model.RuleSourcePrefix))
 }

@@ -12,17 +12,11 @@ import (
 // An alerting rule can copy a label into another, as in customer: "{{ $labels.user_email }}". The copy gets the mask of
 // its source, so it equals what the template yields for the masked series.
 
-const alertNameLabel = "alertname"
-
-// WithTemplatedLabels returns a Masker that takes the labels of alerts with those names for copies of their others.
-func (m *Masker) WithTemplatedLabels(names []string) *Masker {
-	result := *m
-	result.templatedLabels = names
-	return &result
-}
+const metricNameLabel, alertNameLabel = "__name__", "alertname"
 
 // maskTemplatedLabels changes maskedLabels, which the rules have made of labels.
 func (m *Masker) maskTemplatedLabels(labels, maskedLabels map[string]string) {
+	defer m.maskDerivedLabels(maskedLabels)
 	if len(m.templatedLabels) == 0 || labels[alertNameLabel] == "" {
 		return
 	}
@@ -44,33 +38,26 @@ func (m *Masker) maskTemplatedLabels(labels, maskedLabels map[string]string) {
 }
 
 // maskTemplatedAttributes is maskTemplatedLabels for a stored series.
-func (m *Masker) maskTemplatedAttributes(encodedAttributes []byte, maskedAttributes []block.Attribute) {
-	if len(m.templatedLabels) == 0 {
-		return
+func (m *Masker) maskTemplatedAttributes(series []byte, maskedAttributes []block.Attribute) (isChanged bool) {
+	if len(m.templatedLabels) == 0 && !m.masksDerivedLabels() {
+		return false
 	}
-	convertAttributes := func(attributes []block.Attribute) map[string]string {
-		labels := map[string]string{}
-		for _, attribute := range attributes {
-			if attribute.Value.Type == block.String {
-				labels[attribute.Key] = string(attribute.Value.Bytes)
-			}
-		}
-		return labels
-	}
-	maskedLabels := convertAttributes(maskedAttributes)
-	m.maskTemplatedLabels(convertAttributes(block.ParseAttributes(encodedAttributes, block.SeriesAttributeField)),
-		maskedLabels)
+	seriesLabels, maskedLabels := readSeriesLabels(series), convertAttributes(maskedAttributes)
+	maskedLabels[metricNameLabel] = seriesLabels[metricNameLabel]
+	m.maskTemplatedLabels(seriesLabels, maskedLabels)
 	for index := range maskedAttributes {
-		if attribute := &maskedAttributes[index]; attribute.Value.Type == block.String {
-			attribute.Value.Bytes = []byte(maskedLabels[attribute.Key])
+		if value := &maskedAttributes[index].Value; value.Type == block.String && maskedAttributes[index].Key != metricNameLabel &&
+			maskedLabels[maskedAttributes[index].Key] != string(value.Bytes) {
+			value.Bytes, isChanged = []byte(maskedLabels[maskedAttributes[index].Key]), true
 		}
 	}
+	return isChanged
 }
 
 // maskTemplatedSeries is maskTemplatedLabels for a TimeSeries of remote write 1.0, in which rules write their results.
-func (m *Masker) maskTemplatedSeries(series, maskedSeries []byte) []byte {
-	if len(m.templatedLabels) == 0 {
-		return maskedSeries
+func (m *Masker) maskTemplatedSeries(series, maskedSeries []byte) (_ []byte, isChanged bool) {
+	if len(m.templatedLabels) == 0 && !m.masksDerivedLabels() {
+		return maskedSeries, false
 	}
 	readLabels := func(data []byte) map[string]string {
 		labels := map[string]string{}
@@ -84,13 +71,12 @@ func (m *Masker) maskTemplatedSeries(series, maskedSeries []byte) []byte {
 	}
 	maskedLabels := readLabels(maskedSeries)
 	m.maskTemplatedLabels(readLabels(series), maskedLabels)
-	maskedSeries, _ = rewriteFields(maskedSeries, func(number uint64, label []byte) ([]byte, bool) {
+	return rewriteFields(maskedSeries, func(number uint64, label []byte) ([]byte, bool) {
 		if number != labelsNumber {
 			return label, false
 		}
-		name, _ := parseLabel(label)
+		name, value := parseLabel(label)
 		return wire.AppendDelimitedField(wire.AppendDelimitedField(nil, labelNameNumber, name), labelValueNumber,
-			maskedLabels[string(name)]), slices.Contains(m.templatedLabels, string(name))
+			maskedLabels[string(name)]), maskedLabels[string(name)] != string(value)
 	})
-	return maskedSeries
 }

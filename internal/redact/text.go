@@ -49,7 +49,8 @@ func (m *Masker) maskText(text []byte, isIdentifier bool) (maskedText []byte, is
 		if len(ranges) == 0 {
 			break
 		}
-		if isIdentifier && m.collector != nil && m.scope.isLimited() { // See ForRuleRows.
+		// See ForRuleRows.
+		if m.collector != nil && m.scope.isLimited() && (isIdentifier || m.provenance.readsLogFields && !m.isProse) {
 			m.collector.addRanges(text, ranges)
 		}
 		if passCount == maxPassCount {

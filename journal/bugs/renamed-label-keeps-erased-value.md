@@ -1,14 +1,21 @@
-# A label that a query has renamed keeps an erased value
+# A label that a rule had renamed kept an erased value
 
-Status: open
+Status: fixed
 
 **Found by** the developers, in the code.
 
-**Symptom.** A recorded series keeps a value after a `complete` erasure if `label_replace` has moved it to another label, or if a limited
-pattern has selected it in a log line from which a rule extracts it.
+**Symptom.** A recorded series kept a value after a `complete` erasure if `label_replace`, `label_join`, a LogQL parser or the template of a deleted rule had moved it to another label.
 
-**Cause.** Nothing records from which field the label of a result comes.
+**Cause.** Nothing told from which field the label of a result comes.
 
-**Fix.** None was built. Masking every label that equals a collected value would also mask unrelated ones, such as `severity`.
+**Fix.** The tenant's rules are analyzed for the labels that they derive from a selected key, also through other rules. The scan of results, which an unlimited erasure now has too,
+masks the collected values in those, and parts that `label_replace` has cut from them. A limited pattern also collects its matches in logs if a LogQL rule can return them.
 
-**Test.** `TestLabelThatAQueryHasRenamedIsMasked`, an expected failure.
+Any other recorded label with a selected value is kept. It makes the erasure `incomplete`, unless a current rule sets it or a sender's metric has such a value under that name.
+Masking every equal label was rejected, because `namespace` often equals `app`. The time of a rule file cannot tell a changed rule, because evaluations are dated before it.
+
+A deleted rule is found only by values that some row still has whole. A changed LogQL rule without `by` is taken at its present text.
+
+**Cost.** If a tenant has rules, an erasure by attribute or context reads its metrics twice. A limited one by pattern is `incomplete` above 16,384 values if a LogQL rule returns fields of logs.
+
+**Test.** `TestLabelThatARuleDerivesLosesTheErasedValue`, `TestOnlyRecordedLabelsOfUnknownOriginAreReported`, and `TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed`, which failed without the fix.

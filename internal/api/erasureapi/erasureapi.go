@@ -198,6 +198,11 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 		result.Remaining = append(result.Remaining,
 			"a rule matches a rule file, which is never masked; edit that file, and repeat the erasure")
 	}
+	if names := entry.LabelMatches.ListUnexplained(); len(names) > 0 && entry.Phase > catalog.ErasingRows {
+		result.Remaining = append(result.Remaining, fmt.Sprintf("the series that rules have recorded can have a copy of "+
+			"a selected value in labels=%v, whose source is unknown or has expired; check those, and erase them by "+
+			"value or by attribute", names))
+	}
 	if entry.HasOmittedValues {
 		result.Remaining = append(result.Remaining,
 			fmt.Sprintf("the values that rules select by their context exceed value_count=%d, total_bytes=%d or "+
