@@ -157,6 +157,17 @@ func (s *State) GetExpiredTimes(tenant string) SignalTimes {
 	return s.getExpiredTimes(tenant)
 }
 
+// ListExpiredTimes returns GetExpiredTimes for each tenant that has had an expiry.
+func (s *State) ListExpiredTimes() map[string]SignalTimes {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	timesByTenant := s.listExpiredTimes()
+	for tenant := range s.ExpiredThrough {
+		timesByTenant[tenant] = s.getExpiredTimes(tenant)
+	}
+	return timesByTenant
+}
+
 // GetExpiredThrough returns a time before which every signal of tenant has been past retention, or math.MinInt64 if no
 // row was removed. It never decreases.
 func (s *State) GetExpiredThrough(tenant string) int64 {

@@ -79,5 +79,8 @@ func (h *Host) copyEntriesForward(before wal.Position) {
 	}
 }
 
+// GetLogBytes returns a count that grows by the bytes that are appended to the log.
+func (h *Host) GetLogBytes() int64 { return int64(h.log.GetStatus().End) }
+
 // PurgeLog returns once no file of the log has an entry that a compaction has discarded before the call.
 func (h *Host) PurgeLog(ctx context.Context) error { return h.log.Purge(ctx) }

@@ -321,6 +321,24 @@ func TestRetentionAndSweepsDeleteObjects(t *testing.T) {
 	h.verifyExactPlans()
 }
 
+func TestPostingsOutliveTheirPartsByAtMostADay(t *testing.T) {
+	h := newTestHistory(t)
+	for index := range 40 {
+		h.addPart(2*day + time.Duration(index)*6*time.Hour)
+	}
+	before, oldest := h.completeIndex(), h.entries[39]
+	h.entries = h.entries[:39]
+	if !slices.Equal(h.completeIndex().Runs, before.Runs) {
+		t.Error("the runs were rewritten after the expiry of 6 hours, expected no change")
+	}
+	h.entries = h.entries[:35]
+	hashes := listSearchTerms(&catalog.Selector{Substrings: [][]byte{[]byte(getNumber(oldest.ID, 0))}})[0]
+	if minutes := h.searchRuns(t.Context(), h.completeIndex().Runs, hashes, minuteSet{getMinutes(oldest)}); len(minutes) > 0 {
+		t.Errorf("the key of an expired part has minutes=%v after the expiry of 30 hours, expected none", minutes)
+	}
+	h.verifyExactPlans()
+}
+
 func TestStaleUpdateIsRefused(t *testing.T) {
 	h := newIndexedHistory(t)
 	err := h.SetLookupRoot(t.Context(), catalog.LookupRootCommand{Root: catalog.LookupRoot{Tenant: testTenant, Name: "other"}})

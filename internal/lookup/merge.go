@@ -16,6 +16,8 @@ const (
 	maxMergeInputs = 64
 	// maxMergedObjects bounds the work of one update. A larger merge continues in the next.
 	maxMergedObjects = 512
+	// maxExpiredMinutes bounds how long a run keeps the hashes of expired rows, which can be guessed.
+	maxExpiredMinutes = 24 * 60
 )
 
 // merge is a run that is being written. Its inputs stay in root.Runs until it is complete.
@@ -67,7 +69,10 @@ func (u *update) planMerges(firstMinutes [model.SignalCount]int64, activeWindow 
 	}
 }
 
-func (r *run) isMostlyBefore(minute int64) bool { return minute > (r.Minutes.Start+r.Minutes.End)/2 }
+// needsTrimming reports whether over half of r, or over maxExpiredMinutes of it, precedes firstMinute.
+func (r *run) needsTrimming(firstMinute int64) bool {
+	return firstMinute > min((r.Minutes.Start+r.Minutes.End)/2, r.Minutes.Start+maxExpiredMinutes)
+}
 
 // countMergeInputs returns how many of the first runs of a window, which ascend in size, are worth rewriting.
 func (u *update) countMergeInputs(runs []run, firstMinute int64, isSettled bool) (inputCount int) {
@@ -75,7 +80,7 @@ func (u *update) countMergeInputs(runs []run, firstMinute int64, isSettled bool)
 	for index, r := range runs {
 		isWorthwhile := r.countObjects() == 1 || smallerCount >= (mergeFactor-1)*r.PostingCount ||
 			isSettled && mergeFactor*smallerCount >= r.PostingCount
-		if smallerCount += r.PostingCount; isWorthwhile && index > 0 || r.isMostlyBefore(firstMinute) {
+		if smallerCount += r.PostingCount; isWorthwhile && index > 0 || r.needsTrimming(firstMinute) {
 			inputCount = index + 1
 		}
 	}

@@ -99,7 +99,7 @@ func (u *update) buildNextRoot(ctx context.Context) error {
 		firstMinutes, activeWindow := u.findFirstMinutes(), (u.currentMinute-maxUnindexedMinutes)>>minuteBitCount
 		for _, r := range slices.Clone(u.next.Runs) {
 			// Such a run predates the separation, and is rebuilt from the parts of the other signal.
-			if u.separatesSignals && r.Signal == bothSignals && r.isMostlyBefore(slices.Max(firstMinutes[:])) {
+			if u.separatesSignals && r.Signal == bothSignals && r.needsTrimming(slices.Max(firstMinutes[:])) {
 				covered = u.discardRun(r, covered)
 			}
 		}

@@ -252,6 +252,7 @@ func (n *node) runServices(ctx context.Context) {
 		tasks.Go(func() { n.backups.RunSweeps(ctx, n.control.IsLeader, n.options.Logger) })
 	}
 	tasks.Go(func() { n.erasures.Run(ctx) })
+	tasks.Go(func() { n.purgeExpiredEntries(ctx) })
 	tasks.Go(func() { n.lookups.Run(ctx) })
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
