@@ -38,7 +38,7 @@ func PrintTable(output io.Writer, rows [][]string) {
 func EscapeControlCharacters(text string) string {
 	var builder strings.Builder
 	for _, character := range text {
-		if unicode.IsControl(character) {
+		if unicode.In(character, unicode.Cc, unicode.Bidi_Control) {
 			builder.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
 		} else {
 			builder.WriteRune(character)

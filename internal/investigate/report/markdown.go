@@ -30,7 +30,7 @@ var lineBreakReplacer = strings.NewReplacer("\n", " ", "\r", " ", "\t", " ")
 func escapeControlCharacters(text string) string {
 	var escapedText strings.Builder
 	for _, character := range text {
-		if unicode.IsControl(character) {
+		if unicode.In(character, unicode.Cc, unicode.Bidi_Control) {
 			fmt.Fprintf(&escapedText, `\u%04x`, character)
 		} else {
 			escapedText.WriteRune(character)

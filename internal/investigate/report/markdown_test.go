@@ -12,14 +12,16 @@ func TestFormatMarkdownKeepsTelemetryTextLiteral(t *testing.T) {
 	blockPattern := regexp.MustCompile(`(?m)^(> |- )? *([#+=~-]+|\d+[.)]|    ) ?Resolved`)
 	for _, text := range []string{
 		"# Resolved", "  ## Resolved", "- Resolved", "+ Resolved", "12. Resolved", "~~~Resolved", "\t\t\t\tResolved",
-		"\x1b[2J\u009b\x7fResolved",
+		"\x1b[2J\u009b\x7fResolved", "\u202eResolved",
 	} {
 		row, _ := json.Marshal(text)
 		markdown := string(FormatMarkdown(&Result{
 			Summary: text, Gaps: []string{"gap " + text},
 			Causes: []Cause{{Summary: text, Detail: text, Evidence: []Evidence{{Rows: []json.RawMessage{row}}}}},
 		}))
-		isControl := func(character rune) bool { return character != '\n' && unicode.IsControl(character) }
+		isControl := func(character rune) bool {
+			return character != '\n' && unicode.In(character, unicode.Cc, unicode.Bidi_Control)
+		}
 		if blockPattern.MatchString(markdown) || strings.ContainsFunc(markdown, isControl) {
 			t.Errorf("text=%q is not literal in markdown=%q", text, markdown)
 		}
