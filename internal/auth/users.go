@@ -56,6 +56,34 @@ func (o *OIDCOptions) Validate() error {
 type Users struct {
 	*openid.Provider
 	grants map[string]Grant
+	// Revocations is optional, and must be set before the first request.
+	Revocations Revocations
+}
+
+// Revocations is the tokens of the users who have signed out, on any node.
+type Revocations interface {
+	RevokeToken(ctx context.Context, user openid.User) error
+	IsTokenRevoked(user openid.User) bool
+}
+
+// Verify is that of the provider, and also refuses a revoked token.
+func (u *Users) Verify(ctx context.Context, token string) (openid.User, error) {
+	user, err := u.Provider.Verify(ctx, token)
+	if err == nil && u.Revocations != nil && u.Revocations.IsTokenRevoked(user) {
+		err = model.Errorf(model.CodeUnauthenticated, "the token was revoked by a sign-out; sign in again")
+	}
+	return user, err
+}
+
+// RevokeToken makes all nodes refuse the token for which Verify has returned user. One without a grant has no use.
+func (u *Users) RevokeToken(ctx context.Context, user openid.User) error {
+	const timeout = 10 * time.Second
+	if isMember := u.CheckMembership(user) == nil; !isMember || u.Revocations == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	return u.Revocations.RevokeToken(ctx, user)
 }
 
 // NewUsers returns nil if options names no issuer.
@@ -64,7 +92,7 @@ func NewUsers(options OIDCOptions, getTime func() time.Time) (*Users, error) {
 		return nil, nil
 	}
 	provider, err := openid.NewProvider(options.Options, getTime)
-	return &Users{provider, options.Groups}, err
+	return &Users{Provider: provider, grants: options.Groups}, err
 }
 
 // NewUserPrincipal returns the principal of user without a tenant, or the zero value for no user.

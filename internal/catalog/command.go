@@ -51,6 +51,7 @@ type Command struct {
 	Rollups        *RollupsCommand        `cbor:",omitempty"`
 	SetLookupRoot  *LookupRootCommand     `cbor:",omitempty"`
 	SetRuleFile    *RuleFile              `cbor:",omitempty"`
+	RevokeToken    *RevokedToken          `cbor:",omitempty"`
 	Erasure        *ErasureCommand        `cbor:",omitempty"`
 	SetRedaction   *SetRedactionCommand   `cbor:",omitempty"`
 	ConfirmDeleted *ConfirmDeletedCommand `cbor:",omitempty"`

@@ -88,6 +88,7 @@ type scalars struct {
 	RollupManifests []RollupManifest `cbor:",omitempty"` // An update replaces the slice.
 	LookupRoots     []LookupRoot     `cbor:",omitempty"` // Sorted by tenant. An update replaces the slice.
 	RuleFiles       []RuleFile       `cbor:",omitempty"` // An update replaces the slice.
+	RevokedTokens   []RevokedToken   `cbor:",omitempty"` // Sorted by digest. An update replaces the slice.
 	Erasures        []Erasure        `cbor:",omitempty"` // An update replaces the slice.
 }
 
@@ -228,6 +229,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.setLookupRoot(command.SetLookupRoot)
 	case command.SetRuleFile != nil:
 		err = c.setRuleFile(command.SetRuleFile)
+	case command.RevokeToken != nil:
+		err = c.revokeToken(*command.RevokeToken)
 	case command.Erasure != nil:
 		err = c.updateErasure(command.Erasure)
 	case command.SetRedaction != nil:

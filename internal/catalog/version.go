@@ -27,7 +27,7 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Absence != nil || c.Import != nil && slices.ContainsFunc(c.Import.Parts, func(part Part) bool { return part.IsAbsent() }) {
 		return model.Version060
 	}
-	if c.SetRedaction != nil && c.SetRedaction.ExpectedRevision != nil {
+	if c.RevokeToken != nil || c.SetRedaction != nil && c.SetRedaction.ExpectedRevision != nil {
 		return model.Version060
 	}
 	if c.RestorePoint.needsVersion060() || c.Import != nil && len(c.Import.Erasures)+len(c.Import.IssuedCopies) > 0 {

@@ -235,6 +235,20 @@ func runDeviceFlow(command *cobra.Command, options client.Options, result *login
 	return result.setTokens(tokens)
 }
 
+// signOut makes the cluster refuse the token of l.
+func (l *login) signOut(ctx context.Context, options client.Options) error {
+	options.URLs, options.APIKey, options.GetToken, options.RetryTimeout = l.URLs, l.IDToken, nil, time.Second
+	connection, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, providerTimeout)
+	defer cancel()
+	_, err = connection.Call(ctx, http.MethodPost, "/ui/sign-out", struct{}{}, nil)
+	return err
+}
+
 func newLogoutCommand() *cobra.Command {
 	var flags connectionFlags
 	command := &cobra.Command{
@@ -258,6 +272,9 @@ func newLogoutCommand() *cobra.Command {
 				err = fmt.Errorf("there is no login for urls=%q", options.URLs)
 			}
 			for _, l := range deleted {
+				if signOutErr := l.signOut(command.Context(), options); signOutErr != nil {
+					fmt.Fprintln(command.ErrOrStderr(), "The cluster accepts a copy of the token until it expires:", signOutErr)
+				}
 				httpClient, revocationErr := l.newHTTPClient()
 				if revocationErr == nil {
 					revocationErr = openid.RevokeToken(command.Context(), httpClient, &l.Client, l.RevocationURL, l.RefreshToken)

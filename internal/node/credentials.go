@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"strings"
 	"sync"
@@ -12,7 +13,10 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/auth/certificates"
+	"github.com/epochstore/epochstore/internal/auth/openid"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/health"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // credentials are the keys and certificates of a node. Each is nil unless it is configured.
@@ -29,6 +33,9 @@ func (n *node) openCredentials() error {
 	var problems [4]error
 	c.keyring, problems[0] = auth.OpenKeyring(security.KeysFile)
 	c.users, problems[1] = auth.NewUsers(security.OIDC, func() time.Time { return n.control.Clock().GetTime() })
+	if c.users != nil {
+		c.users.Revocations = tokenRevocations{n}
+	}
 	c.serverCertificates, problems[2] = certificates.Open(certificates.Files{
 		CertificateFile: security.TLS.CertificateFile, KeyFile: security.TLS.KeyFile,
 	})
@@ -37,6 +44,21 @@ func (n *node) openCredentials() error {
 		Host: host,
 	})
 	return errors.Join(problems[:]...)
+}
+
+// tokenRevocations is auth.Revocations in the catalog, which opens after the credentials.
+type tokenRevocations struct{ node *node }
+
+func (r tokenRevocations) RevokeToken(ctx context.Context, user openid.User) error {
+	if r.node.control.State().GetClusterVersion() < model.Version060 {
+		return nil
+	}
+	expiresAt := min(user.TokenEndsAt.Unix(), math.MaxInt64/int64(time.Second)) * int64(time.Second)
+	return r.node.control.RevokeToken(ctx, catalog.RevokedToken{Digest: user.TokenDigest, ExpiresAt: expiresAt})
+}
+
+func (r tokenRevocations) IsTokenRevoked(user openid.User) bool {
+	return r.node.control.State().IsTokenRevoked(user.TokenDigest)
 }
 
 // run follows the files and the identity provider until ctx ends, so that an idle node misses no version.

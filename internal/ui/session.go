@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/api"
@@ -38,7 +39,7 @@ func registerSessions(router *api.Router) {
 			if s.users == nil {
 				return model.Errorf(model.CodeNotFound, "this node has no security.oidc, so it accepts only API keys")
 			}
-			if request.Method == http.MethodPost && request.Header.Get(api.SessionHeader) == "" {
+			if request.Method == http.MethodPost && request.Header.Get(api.SessionHeader) == "" && !isBearerSignOut(request) {
 				return model.Errorf(model.CodePermissionDenied, "the request lacks the header %s", api.SessionHeader)
 			}
 			result, err := serve(writer, request)
@@ -157,11 +158,32 @@ func (s sessions) renewSession(writer http.ResponseWriter, request *http.Request
 	return struct{}{}, err
 }
 
-// signOut deletes the cookies also while the provider is down.
+// isBearerSignOut reports whether request is that of "epochstore logout". A page of another origin cannot send it.
+func isBearerSignOut(request *http.Request) bool {
+	scheme, _, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	return request.URL.Path == "/ui/sign-out" && strings.EqualFold(scheme, "Bearer")
+}
+
+// signOut deletes the cookies also while the provider or the catalog is down.
 func (s sessions) signOut(writer http.ResponseWriter, request *http.Request) (any, error) {
 	storeSession(writer, openid.Session{})
-	user, _ := s.users.Verify(request.Context(), api.GetSessionCookie(request, api.IDTokenCookie)) // It can have expired.
+	token := api.GetSessionCookie(request, api.IDTokenCookie)
+	if isBearerSignOut(request) {
+		token = s.router.GetSecret(request)
+	}
+	user, err := s.users.Verify(request.Context(), token)
 	s.router.AuditAccess(request, auth.NewUserPrincipal(user), nil)
+	if err == nil {
+		err = s.users.RevokeToken(request.Context(), user)
+	} else if model.HasCode(err, model.CodeUnauthenticated) { // It can have expired.
+		err = nil
+	}
+	if isBearerSignOut(request) {
+		return struct{}{}, err
+	}
+	if err != nil {
+		slog.Warn("the token of a user who has signed out stays valid until it expires", "error", err)
+	}
 	if err := s.users.RevokeSession(request.Context(), getRefreshToken(request)); err != nil {
 		slog.Warn("the identity provider has not revoked the refresh token of a user who has signed out", "error", err)
 	}

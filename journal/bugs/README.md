@@ -14,7 +14,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
-- [A label that a query has renamed keeps an erased value](renamed-label-keeps-erased-value.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
@@ -26,6 +25,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A retry was stored twice after the agent's source changed](agent-retry-across-source-change.md)
 - [A shard with a quorum refused writes for lack of its batch index](batch-index-blocks-writes.md)
 - [Log bodies that a merge of 0.2.0 replaced (open)](bodies-replaced-by-0-2-0.md)
+- [`--cards` misses a number that other digits adjoin](card-inside-longer-number-is-stored.md)
 - [Open: an anonymous closure does not end a stream that 0.3.0 let declare watermarks](closure-without-watermark-misses-upgraded-stream.md)
 - [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
 - [A read of a damaged log entry discarded the node at once (open for a restart)](damaged-entry-discards-node.md)
@@ -61,6 +61,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
 - [A pair of servers with the label `replica` counts twice](thanos-replica-counts-twice.md)
 - [Two old disks beside a down voter lose batches](two-old-disks-beside-down-voter.md)
+- [Values stay in senders' names, hashes, rollups and outside copies](values-that-masks-cannot-reach.md)
 - [A VM that is reverted with its memory can lose batches](vm-reverted-with-memory.md)
 - [A majority waits if one zone fails as another returns](zone-swap-stalls-majority.md)
 
@@ -116,6 +117,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A slow bucket stayed unreadable after a short outage](buckets-slow-bucket-after-outage.md)
 - [A burst at a leader's restart was not limited](burst-at-restart-is-not-limited.md)
 - [A repeated listing could fail after its part was archived](cached-first-rows-lack-archived-entry.md)
+- [A card across a line break of base64 was stored](card-across-line-break-of-base64.md)
 - [The card rule masked times, addresses and trace IDs](card-rule-masks-timestamps.md)
 - [The card rule missed spellings and lengths](card-rule-misses-spellings.md)
 - [An outage of the catalog counted as the senders' silence](catalog-outage-completes-windows.md)
@@ -259,6 +261,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One long hold stopped all archiving](hold-stops-archiving.md)
 - [A retry doubled after a removed host rule and a restore into another shard count](host-rule-and-restore-double-retry.md)
 - [One hung disk blocked the reads of healthy nodes](hung-disk-blocks-reads-of-healthy-nodes.md)
+- [An idle log kept expired rows](idle-log-keeps-expired-rows.md)
 - [A shortened retention forgot idle streams early](idle-stream-after-shorter-retention.md)
 - [A merged incident had the impact of its first service](incident-impact-of-first-service.md)
 - [A second episode erased the first cause, or kept it](incident-keeps-cause-of-earlier-episode.md)
@@ -374,6 +377,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Jaeger reads took a node to 2.7 times its budget](jaeger-reads-exceed-memory-budget.md)
 - [A Jaeger search omitted a root or a delayed consumer](jaeger-search-omits-delayed-spans.md)
 - [A JSON `null` shifts the later elements of an array](json-null-shifts-array-elements.md)
+- [An API key could write a note under a user's name](key-writes-note-as-user.md)
 - [A keys file that was empty and then invalid refused every request](keys-file-empty-then-invalid.md)
 - [A deleted key kept working, and an empty keys file lost batches](keys-file-update-faults.md)
 - [Large alerting rules took the memory of the later rules of their group](large-alerts-starve-later-rules.md)
@@ -425,6 +429,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Long words in log lines stopped the flushes of a shard](long-log-words-block-flushes.md)
 - [Long series exceeded the budget in flushes and merges](long-series-exceed-memory-budget.md)
 - [A long service name stalled the catalog](long-service-name-stalls-catalog.md)
+- [The lookup index kept the hashes of expired rows for 23 days](lookup-index-keeps-expired-hashes.md)
 - [Lost nodes deleted objects that the survivors listed](lost-nodes-delete-objects.md)
 - [A lost object stopped an erasure for ever](lost-object-blocks-erasure.md)
 - [One batch with many services stopped all flushes](many-services-stop-all-flushes.md)
@@ -547,6 +552,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Repeated remote write metadata was a duplicate](remote-write-metadata-expires.md)
 - [`admin remove` accepted a voter of the catalog](remove-accepts-catalog-voter.md)
 - [A removed target without `up` stayed silent](removed-target-without-up-stays-silent.md)
+- [A label that a rule had renamed kept an erased value](renamed-label-keeps-erased-value.md)
 - [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
 - [A repeated change was stored again](repeated-change-is-stored-again.md)
 - [A repeated erasure was complete while notes had the value](repeated-erasure-leaves-value-in-notes.md)
@@ -671,11 +677,13 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A Go `Stream` of a host with an unusual name lost its source](stream-of-non-ascii-host.md)
 - [Suspected losses that did not occur](suspected-storage-losses.md)
 - [A table printed the aggregate in the group's column](table-mixes-group-and-aggregate.md)
+- [Log text could reverse its line in a terminal or a report](text-reverses-its-line.md)
 - [The store's own refusals counted as the senders' silence](throttled-collector-completes-windows.md)
 - [Lost objects stopped all cold writes and backups](tiers-lost-objects-block-cold-tier.md)
 - [The first upgraded node could commit an object under a mistyped prefix](tiers-mistyped-prefix-during-upgrade.md)
 - [A restore refused, and then deleted, the only current backup](tiers-restore-discards-resumed-cluster.md)
 - [A header that TLS ended got 400](tls-close-within-a-header-gets-400.md)
+- [A token stayed valid after a sign-out](token-outlives-sign-out.md)
 - [Three seconds of EIO made intact nodes discard their state](transient-read-error-discards-node.md)
 - [A trial restore could delete the objects of a running cluster](trial-restore-deletes-production-objects.md)
 - [A trial restore deleted the objects of a cluster that was only down](trial-restore-of-unresponsive-cluster.md)

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/auth/openid/openidtest"
@@ -116,9 +118,39 @@ func TestUsersOwnSnapshotsAndNotes(t *testing.T) {
 	if !strings.Contains(incident, `"author":"asha@example.com"`) || strings.Contains(incident, "ravi") {
 		t.Errorf("incident=%s, expected the signed-in user as the author", incident)
 	}
+	incident = c.expectStatus(call{method: http.MethodPost, path: "/api/v1/incidents", key: c.ownerKey,
+		body: `{"title": "a", "note": "b", "author": "asha@example.com"}`}, http.StatusOK).responseBody
+	if !strings.Contains(incident, `"author":"asha@example.com (API key)"`) {
+		t.Errorf("incident=%s, expected an author that differs from the signed-in user", incident)
+	}
 	// Rules write to the tenant, and the user's scope ingest is for another one.
 	c.expectStatus(call{method: http.MethodPut, path: "/api/v1/rule-files/a", body: "groups: []", key: provider.SignToken(asha)},
 		http.StatusForbidden)
+}
+
+func TestSignOutRevokesItsTokenOnEveryNode(t *testing.T) {
+	c := newSecureCluster(t)
+	provider := c.addProvider()
+	c.start()
+	browserToken, bearerToken, otherToken := provider.SignToken(newUserClaims("asha", "owner-read")),
+		provider.SignToken(newUserClaims("ravi", "owner-read")), provider.SignToken(newUserClaims("mira", "owner-read"))
+	c.expectStatus(call{method: http.MethodPost, path: "/ui/sign-out", body: "{}",
+		header: http.Header{"Cookie": {api.IDTokenCookie + "0=" + browserToken}, api.SessionHeader: {"true"}}}, http.StatusOK)
+	c.expectStatus(call{method: http.MethodPost, path: "/ui/sign-out", body: "{}", key: bearerToken}, http.StatusOK)
+	for _, node := range c.nodes {
+		for token, expected := range map[string]bool{browserToken: true, bearerToken: true, otherToken: false} {
+			t.Setenv("EPOCHSTORE_API_KEY", token)
+			waittest.WaitForSuccess(t, time.Minute, func() error {
+				var output strings.Builder
+				exitCode := cli.Run([]string{"snapshot", "create", "--url", "https://" + node.HTTPAddress,
+					"--ca-file", node.Config.Security.TLS.CertificateFile}, &output, &output)
+				if (exitCode != 0) != expected || strings.Contains(output.String(), "revoked") != expected {
+					return fmt.Errorf("exit_code=%d and output=%s, expected is_revoked=%v", exitCode, &output, expected)
+				}
+				return nil
+			})
+		}
+	}
 }
 
 func TestKeysWorkWhileTheProviderIsDown(t *testing.T) {
@@ -170,7 +202,13 @@ func TestCommandLineLogin(t *testing.T) {
 	expectOutput(1, "--tenant", "snapshot", "create")
 	expectOutput(0, "", "snapshot", "create", "--tenant", otherTenant)
 	expectOutput(1, "epochstore login", "snapshot", "create", "--tenant", otherTenant, "--url", "https://"+c.nodes[1].HTTPAddress)
+	logins, err := os.ReadFile(filepath.Join(os.Getenv("XDG_CONFIG_HOME"), "epochstore", "logins.json"))
+	requireSuccess(t, err)
+	read := call{method: http.MethodGet, path: "/api/v1/snapshots", key: gjson.GetBytes(logins, "0.id_token").Str,
+		header: http.Header{"X-Scope-Orgid": {otherTenant}}}
+	c.expectStatus(read, http.StatusOK)
 	expectOutput(0, "Signed out", "logout")
+	c.expectStatus(read, http.StatusUnauthorized)
 	expectOutput(1, "epochstore login", "snapshot", "create", "--tenant", otherTenant)
 	if provider.RenewalCount.Load() != 1 || provider.CountGrants() != 0 {
 		t.Errorf("renewal_count=%d and grant_count=%d, expected 1 and 0", provider.RenewalCount.Load(), provider.CountGrants())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/admission"
@@ -72,18 +73,21 @@ func (h handlers) getIncident(request *http.Request) (client.Incident, error) {
 	return h.service.Get(request.Context(), api.GetTenant(request), id)
 }
 
-// decodeUpdate makes a signed-in user the author, whatever the body states.
-func decodeUpdate(request *http.Request, update *client.IncidentUpdate) error {
+// decodeUpdate makes a signed-in user the author, whatever the body states. If there are users, it marks the author
+// that an API key states.
+func (h handlers) decodeUpdate(request *http.Request, update *client.IncidentUpdate) error {
 	err := api.DecodeJSON(request, update)
 	if principal := auth.GetPrincipal(request.Context()); principal.Kind == auth.KindUser {
 		update.Author = fmt.Sprintf("%.200s", principal.Name)
+	} else if h.router.GetUsers() != nil && strings.TrimSpace(update.Author) != "" {
+		update.Author = fmt.Sprintf("%.190s (API key)", update.Author)
 	}
 	return err
 }
 
 func (h handlers) createIncident(request *http.Request) (any, error) {
 	var update client.IncidentUpdate
-	if err := decodeUpdate(request, &update); err != nil {
+	if err := h.decodeUpdate(request, &update); err != nil {
 		return nil, err
 	}
 	return h.service.Create(request.Context(), api.GetTenant(request), update)
@@ -92,7 +96,7 @@ func (h handlers) createIncident(request *http.Request) (any, error) {
 func (h handlers) updateIncident(request *http.Request) (any, error) {
 	var update client.IncidentUpdate
 	id, err := parseID(request)
-	if err := cmp.Or(err, decodeUpdate(request, &update)); err != nil {
+	if err := cmp.Or(err, h.decodeUpdate(request, &update)); err != nil {
 		return nil, err
 	}
 	_, adminErr := h.router.Authenticate(request.Context(), h.router.GetSecret(request), "", auth.ScopeAdmin)

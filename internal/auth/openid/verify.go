@@ -33,6 +33,10 @@ type User struct {
 	Issuer, Subject string
 	Name            string // The email address unless it is unverified, else the user name, else Subject.
 	Groups          []string
+	// TokenDigest identifies the claims of the token, whose signature can have several encodings. No node accepts it
+	// from TokenEndsAt on.
+	TokenDigest [sha256.Size]byte
+	TokenEndsAt time.Time
 }
 
 type claims struct {
@@ -168,7 +172,10 @@ func (p *Provider) parsePayload(payload []byte) (*verifiedToken, error) {
 	case document.Get("events").Exists():
 		return nil, newTokenError("is a logout token or another security event")
 	}
-	user := User{Issuer: c.Issuer, Subject: c.Subject, Name: getUserName(document)}
+	user := User{
+		Issuer: c.Issuer, Subject: c.Subject, Name: getUserName(document),
+		TokenDigest: sha256.Sum256(payload), TokenEndsAt: c.Expiry.Time().Add(maxClockSkew),
+	}
 	groups := document.Get(gjson.Escape(p.options.GroupsClaim)) // The name of a claim can be a URL.
 	if !groups.Exists() {
 		groups = document.Get(p.options.GroupsClaim)

@@ -1,0 +1,16 @@
+package control
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+)
+
+// RevokeToken commits token. Once it has returned nil, every node that answers reads refuses that.
+func (c *catalogAccess) RevokeToken(ctx context.Context, token catalog.RevokedToken) error {
+	result, err := c.submit(ctx, catalog.Command{RevokeToken: &token})
+	if err != nil {
+		return err
+	}
+	return c.waitForLeaseHolders(ctx, result.Index)
+}
