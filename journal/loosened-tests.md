@@ -112,7 +112,7 @@ One test changed with the product: `TestArchivingChangesNoPlanAndPinsOutrankRete
 
 ## Tests that the fixes of 0.6.0 changed
 
-An independent model reviewer, which wrote none of them, read the removed and changed lines of every test of a33b9ddc, up to d841e2d3, and six later edits of newer tests.
+An independent model reviewer, which wrote none of them, read the removed and changed lines of every test of a33b9ddc, up to 85edb8a9, and some edits of newer tests.
 No fault test's limits, timing or seeds changed. It ran only the tests that it edited, and undid no fix to see one fail.
 
 | Test | Change | Verdict | Action |
@@ -137,6 +137,10 @@ No fault test's limits, timing or seeds changed. It ran only the tests that it e
 | `TestLogsThatKeepTheirRateCastDoubtOnLostSpans` | Sparse logs that keep their rate give `inconclusive`. | Accepted: less sampling gives the same data. Logs that fall too must give the cause. | None |
 | `TestNewStreamIsDistinctBeforeTheOtherIsDue` | Counters instead of gauges | Accepted: `TestUndecidedStreamIsSeparateOnlyForACounter` has both. | None |
 | `cold_state_test.go` | Each node lists the rules before the outage. | **It avoids [a wait that remains](bugs/cold-rule-state-blocks-new-rules.md)**, on a node that has read no rules since its start. | Open: that wait has no expected-failure test. |
+| `TestLateBatchOfAFormerSessionHidesNoStall` | An overlap of 15 s instead of 50 s | `covered` [was the bug](bugs/overlapping-session-hides-stall.md). Another test has 40 s as unaccounted. | None |
+| `TestAHarmlessHypothesisMustPredictTheUsualRequests`, `TestAShareInMetricsIsComparedByRoute` | An operation that displaces the others is `inconclusive` instead of a cause, unless it has a new version or fails more. | Accepted: a shift of demand gives the same data, and both outcomes are asserted. **Two inputs lost their cause.** | None |
+| `TestAChangeAboveTheStatedLimitIsNeverNoAnomaly` | 20 redrawn cases instead of 12, half of them with metrics | Accepted: spans still need all three limits. Sparse metrics may state none. | None |
 | The others | Signatures, fixed known bugs, and 429 instead of 503 at a deadline | As strict | None |
 
-`README.md` and `docs/guarantees.md` weaken no promise. Their new conditions (five voters, failing backups, snapshots during a roll) were in other documents of 0.5.0.
+`README.md` and `docs/guarantees.md` weaken no promise. Their new conditions (five voters, failing backups, snapshots during a roll) were in other documents of 0.5.0,
+as was the first late record that leaves no gap. That record, and a sender before its first batch, remain exceptions to "Late data is a stated gap".
