@@ -1,12 +1,14 @@
 package ruler
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
@@ -43,4 +45,13 @@ func TestOnlyAGroupThatIsSeenToBeNewSkipsOlderRecords(t *testing.T) {
 			t.Errorf("age=%s gives created_at=%d and %d", age, set.groups[0].createdAt, set.groups[1].createdAt)
 		}
 	}
+}
+
+// A node that starts between the creation of a group and its first evaluation has no previous set.
+func TestNewGroupSkipsOlderRecordsAfterARestart(t *testing.T) {
+	var err error
+	if parseRuleSet(t, time.Unix(1e9, 0), "groups: [{name: new, rules: []}]").groups[0].createdAt == 0 {
+		err = errors.New("created_at=0, so the search for the group's last record reads every cold part")
+	}
+	knownbugtest.ExpectFailure(t, "new_group_waits_for_bucket_after_restart", err)
 }

@@ -10,10 +10,9 @@ Status: fixed
 mean of a metric ignored the operations in sampled spans.
 
 **Fix.** Logs from a tenth of the request rate count again, and give `inconclusive`: a loss beside a background log is the same data as less sampling. After a
-loss of successes, an operation still explains its share if it succeeds about as often as before, in spans and for the rejections in metrics. Failures in
-metrics that displace successes remain a cause, as in 0.5.0. The mix of the spans discounts the mean latency of a metric.
+loss of successes, an operation still explains its share if it succeeds about as often as before, in spans and for the rejections in metrics. The mix of the spans discounts the mean latency of a metric.
 
-A new slow operation that replaces over a third of the requests is still a cause, since a slow release with new span names gives the same data.
+An operation that displaces the others has [its own entry](investigation-displacing-route.md).
 
 **Test.** `TestLogsThatKeepTheirRateCastDoubtOnLostSpans`, `TestAnOperationThatKeepsItsShareOfBadOutcomesIsANewMix`,
 `TestSampledSpansShowTheMixOfAMetricWithoutRoutes`.
