@@ -21,13 +21,15 @@ var (
 	precedesQuotation = newByteSet(" \t\r\n\f=:([{,;'\"`|~<>+")
 
 	colorCodeExpression = regexp.MustCompile(`^\x1b\[[0-9;]{0,20}m`)
-	// stringPrefixExpression matches that of Python, as in b'a'.
-	stringPrefixExpression = regexp.MustCompile(`^[bru]['"]`)
+	// stringPrefixExpression matches that of Python or SQL, as in b'a' and N'a'.
+	stringPrefixExpression = regexp.MustCompile(`^[bruNE]['"]`)
 	// tupleExpression matches a tuple or a constructor whose first element is a string, as in Decimal('1.5').
 	tupleExpression = regexp.MustCompile(
 		`^[\w.]*\([bru]?(?:'(?:[^'\\\n]|\\.)*'|"(?:[^"\\\n]|\\.)*")` +
 			`(?:[^()'"\n]|'(?:[^'\\\n]|\\.)*'|"(?:[^"\\\n]|\\.)*"|\([^()\n]*\))*\)`)
-	nextFieldExpression = regexp.MustCompile(`^[\w.%\[\]-]+(?:[=:]|!=)`)
+	// recordValueExpression matches the value of a member of a record of C#, and what follows it.
+	recordValueExpression = regexp.MustCompile(`^([^=\n{}"]+?)(?:, \w+ = | \})`)
+	nextFieldExpression   = regexp.MustCompile(`^[\w.%\[\]-]+(?:[=:]|!=)`)
 )
 
 // skipColorCodes returns the offset after the color codes at offset.
@@ -146,23 +148,23 @@ func (s *layerScan) findValue(start int, isJSON bool) (value byteRange, end int)
 	return byteRange{start, end + len(trimClosingBrackets(text[end:wordEnd]))}, wordEnd
 }
 
-// skipApostrophes returns the quote that closes a value whose first one is at end. An apostrophe, which SQL doubles,
-// precedes a letter, and a closing quote does not.
+// skipApostrophes returns the quote that closes a value whose first one is at end. An apostrophe is doubled, as in SQL, or
+// precedes a letter. If the next quote opens another value, the one at end has closed this one.
 func skipApostrophes(text []byte, end int) int {
 	for candidate := end; text[end] == '\''; {
-		next := candidate + 1
-		if next < len(text) && text[next] == '\'' {
-			next++
-		}
-		if next == len(text) || !isLetter(text[next]) && text[next] < utf8.RuneSelf {
+		rest := text[candidate+1 : min(candidate+1+maxContextBytes, len(text))]
+		next, length := utf8.DecodeRune(rest)
+		if next != '\'' && !hasCase(next) {
 			return candidate
 		}
-		rest := text[next:min(next+maxContextBytes, len(text))]
-		distance := bytes.IndexAny(rest, "'=\n") // After an equals sign, a quote opens another value.
-		if distance < 0 || rest[distance] != '\'' {
+		distance := bytes.IndexAny(rest[length:], "'\n")
+		if distance < 0 {
 			break
 		}
-		candidate = next + distance
+		candidate += 1 + length + distance
+		if text[candidate] != '\'' || distance > 0 && precedesQuotation[text[candidate-1]] {
+			break
+		}
 	}
 	return end
 }

@@ -157,7 +157,8 @@ func (s *layerScan) scanSyntax(offset int) int {
 // scanDoubledQuotes scans the field of CSV in which offset starts a key of JSON, as in "{""key"": 1}".
 func (s *layerScan) scanDoubledQuotes(offset int) {
 	text := s.text
-	if offset < s.doubledQuoteEnd || offset+2 >= len(text) || text[offset] != '"' || text[offset+1] != '"' || !isKeyByte(text[offset+2]) {
+	if offset < s.doubledQuoteEnd || offset+2 >= len(text) || text[offset] != '"' || text[offset+1] != '"' || !isKeyByte(text[offset+2]) ||
+		!bytes.HasSuffix(text[:skipSpacesBackward(text, offset)], []byte("{")) {
 		return
 	}
 	start, end := s.doubledQuoteEnd+bytes.LastIndexByte(text[s.doubledQuoteEnd:offset], '"')+1, offset
@@ -296,8 +297,16 @@ func (s *layerScan) isSpacedValue(keyEnd, valueStart int) bool {
 		return false
 	}
 	first, keyStart := s.text[valueStart], s.findKeyStart(keyEnd+1)
-	return first == '"' || first == '\'' || isDigit(first) || (isLetter(first) || first == '+' || first >= utf8.RuneSelf) &&
-		(len(s.frames) > s.firstFrame || keyStart == 0 || s.text[keyStart-1] == '\n')
+	return first == '"' || first == '\'' || isDigit(first) || stringPrefixExpression.Match(s.text[valueStart:min(valueStart+2, len(s.text))]) ||
+		(isLetter(first) || first == '+' || first >= utf8.RuneSelf) &&
+			(len(s.frames) > s.firstFrame || keyStart == 0 || s.text[keyStart-1] == '\n')
+}
+
+// isRecordMember reports whether the key before keyEnd is in a record of C#, whose unquoted values can have spaces.
+func (s *layerScan) isRecordMember(keyEnd, operator int) bool {
+	prefix := s.text[:s.findKeyStart(keyEnd+1)]
+	return keyEnd < operator && len(s.frames) > s.firstFrame &&
+		(bytes.HasSuffix(prefix, []byte("{ ")) || bytes.HasSuffix(prefix, []byte(", ")))
 }
 
 // scanField reads "key": value, "key"=>value, :key=>value, key=value or key = value.
@@ -318,7 +327,7 @@ func (s *layerScan) scanField(operator int) int {
 		s.key = fieldKey{readAssignedKey(text[:keyEnd]), skipSpaces(text, operator+len("=>")), true}
 		keyIndex = s.findPath(s.key.text)
 	case text[operator] == '=' && keyEnd < operator && !s.isProse:
-		s.key = fieldKey{readAssignedKey(text[:keyEnd]), skipSpaces(text, operator+1), false}
+		s.key = fieldKey{readAssignedKey(bytes.TrimRight(text[:keyEnd], "\"`")), skipSpaces(text, operator+1), false}
 		if keyIndex = s.findEnclosingPath(s.key.text); keyIndex >= 0 && !s.isSpacedValue(keyEnd, s.key.valueStart) {
 			keyIndex = -1
 		}
@@ -334,6 +343,12 @@ func (s *layerScan) scanField(operator int) int {
 		return s.scanOperand(keyIndex, start, s.key.isJSON)
 	case keyIndex >= 0:
 		value, end := s.findValue(start, s.key.isJSON)
+		if value.start == start && !s.key.isJSON && s.isRecordMember(keyEnd, operator) {
+			if match := recordValueExpression.FindSubmatch(text[start:min(start+maxContextBytes, len(text))]); match != nil {
+				value.end = max(value.end, start+len(match[1]))
+				end = max(end, value.end)
+			}
+		}
 		s.reportValue(keyIndex, value, s.key.isJSON && value.start == start)
 		return end
 	case s.key.isJSON:

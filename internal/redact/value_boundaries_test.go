@@ -24,6 +24,21 @@ func TestValueIsNotMaskedInsideAnotherValue(t *testing.T) {
 		"\x12\x30«cus_1234»B\x01")
 }
 
+func TestValueIsMaskedAfterAnyEscapeOrDialingPrefix(t *testing.T) {
+	checkMasks(t, compileValues(t, "ravi@example.com", "612345678", "Иван", "Ren"),
+		"to:#012«ravi@example.com»", `"\n\020«ravi@example.com»\022"`, "email=3D«ravi@example.com»", "\x1b[K«ravi@example.com»",
+		"+34«612345678» 0«612345678» 0034«612345678» %2B34«612345678»", "34612345678 10612345678",
+		"«Иван» Иванов «Ren» René")
+}
+
+func TestAttributeMaskEndsWithItsQuotedValue(t *testing.T) {
+	checkMasks(t, compileRules(t, redact.Rule{Attribute: "email"}),
+		"ユーザー email='«x»'、注文 'A1' を処理", "email='«x»'のユーザーは 'A1'", "email='«x»'… failed with 'y'", "{'email': '«x»'，'state': 'ok'}",
+		"WHERE email='«x»'AND note LIKE 'y'", `msg=""hi"" email="" state=ok b="c"`, "email='«L'École d'Arcy»' b='c'",
+		"SET email = '«a''1b»' WHERE n = '1'", "SET email = '«''=b»' WHERE n = '1'", "msg='got email='«x»'' b='c'",
+		`WHERE "users"."email" = '«x»' LIMIT 1`, "WHERE `users`.`email` = '«x»'", "WHERE email = N'«x y»' AND n = 1")
+}
+
 func TestValueIsMaskedInEachEncoding(t *testing.T) {
 	checkMasks(t, compileValues(t, "ravi@example.com", "Maria D'Souza", `A "B" & C`),
 		"hint%3D«ravi%2540example.com»", "('«Maria D''Souza»')", "<td>«Maria D&#39;Souza»</td>", "«Maria D&#x27;Souza»",
@@ -35,7 +50,8 @@ func TestAttributeIsMaskedInSQLRecordsAndCSV(t *testing.T) {
 	checkMasks(t, compileRules(t, redact.Rule{Attribute: "surname"}, redact.Rule{Attribute: "email"}, redact.Rule{Attribute: "cvv"}),
 		"Customer{id=7, surname='«D'Souza»', n='1'}", "SET surname='«D''Souza»' WHERE id='7'", "surname='' a='b'",
 		"surname='«Rao»'s card", "WHERE email = '«a@b.c»' AND cvv = «737» AND n = 1", `email = "«a@b.c»"`,
-		"Customer { Id = 7, Email = «a@b.c», N = 1 }", "[user]\nemail = «a@b.c»\nplan = gold",
+		"Customer { Id = 7, Email = «a@b.c», N = 1 }", "Customer { Surname = «Devi Rao», Email = «a b» } ok",
+		"[user]\nemail = «a@b.c»\nplan = gold",
 		`7,"{""email"": ""«a@b.c»"", ""n"": ""1""}",ok`, `"{""n"": 1, ""email"":""«a@b.c»""}","{""cvv"":""«737»""}"`,
 		"WHERE email = ? AND cvv = $1 AND surname = :surname", "SET email = excluded.email, cvv = NULL", "if (email == other)",
 		"SET\nemail = $1,\ncvv = ?", "(email) => { send(email) }", "{ email => email }")

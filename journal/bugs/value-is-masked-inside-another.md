@@ -11,6 +11,8 @@ Status: fixed
 **Fix.** A match must not divide a word or a number. Escapes and color codes end a word, only digits continue a number, a phone number can follow a country code, a number of 13 digits matches
 anywhere, and so does any value in binary data. A value after punctuation, as in `a.ravi@example.com` or `session_ravi@example.com`, is still masked, because the text does not say whose it is.
 
-**Test.** `TestValueIsNotMaskedInsideAnotherValue`, seen to fail.
+The first form of the fix missed values after octal and quoted-printable escapes and short phone numbers after their prefix, and knew only ASCII words. Another tester found that.
+
+**Test.** `TestValueIsNotMaskedInsideAnotherValue` and `TestValueIsMaskedAfterAnyEscapeOrDialingPrefix`, seen to fail.
 
 **Cost.** A value that other letters adjoin now stays. `--pattern` selects substrings.
