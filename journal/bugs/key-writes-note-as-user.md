@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Such an author is cut at 190 characters.
 
-**Test.** `TestUsersOwnSnapshotsAndNotes`.
+**Test.** `TestUsersOwnSnapshotsAndNotes`, which failed without the fix.

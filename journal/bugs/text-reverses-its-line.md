@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Test.** `TestTextCannotReverseItsLine`, `TestFormatMarkdownKeepsTelemetryTextLiteral`.
+**Test.** `TestTextCannotReverseItsLine`, which failed without the fix, and `TestFormatMarkdownKeepsTelemetryTextLiteral`.

@@ -13,4 +13,4 @@ Tokens that a renewal has replaced stay valid until they expire: refusing all of
 
 **Cost.** A sign-out is a commit of the catalog, and needs a finalized upgrade. If that fails, it still deletes the tokens, and logs or prints so. The limit is 10,000 unexpired tokens.
 
-**Test.** `TestSignOutRevokesItsTokenOnEveryNode`, `TestCommandLineLogin`, `TestRevokedTokensAreKeptUntilTheyExpire`.
+**Test.** `TestSignOutRevokesItsTokenOnEveryNode` and `TestCommandLineLogin`, which failed without the fix, and `TestRevokedTokensAreKeptUntilTheyExpire`.
