@@ -23,7 +23,8 @@ func TestDescribeLimits(t *testing.T) {
 	}
 	const expected = " web had at most 0.2 points more failures, 1.1 times the latency and 5% fewer requests. " +
 		"The smallest detectable change was 1.2 points more failures, 1.4 times the latency or 34% fewer requests there, " +
-		"and at most 1.2 points more failures, 3.0 times the latency or 50% fewer requests in 2 of the 3 services."
+		"and at most 1.2 points more failures, 3.0 times the latency or 50% fewer requests in 2 of the 3 services. " +
+		"Those limits are for the sum of all requests in the whole window."
 	if actual := analysis.describeLimits(); actual != expected {
 		t.Errorf("text=%q, expected %q", actual, expected)
 	}
