@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 func TestBadHostsOfUnrelatedServicesAreNoZoneAmongHealthyServices(t *testing.T) {
@@ -56,4 +57,16 @@ func TestABurstThatALargeFleetAlwaysHasIsOnlyAGap(t *testing.T) {
 			t.Errorf("case=%+v: verdict=%s summary=%q gaps=%q, expected the slowdown", testCase, result.Verdict, result.Summary, result.Gaps)
 		}
 	}
+}
+
+func TestServicesBetweenTwoScrapesAreNotSilent(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for index := range 2 * maxDetailedServices {
+		for seconds := -1200 + selectValue(index == 0, 59, 12.0); seconds < 0; seconds += 60 {
+			data.addRow(model.Metrics, testInstance{service: fmt.Sprint("service-", index)}, seconds,
+				blocktest.Row{"name": "up", "value": 1.0})
+		}
+	}
+	checkCauses(t, data.analyze(t, Request{}), "")
 }

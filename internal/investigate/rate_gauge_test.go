@@ -49,3 +49,21 @@ func TestAPartialLossInACounterIsNotHealthyUnlessItIsOfProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheShareOfFailedCallsInAGaugeCountsByItsCalls(t *testing.T) {
+	t.Parallel()
+	for callRate, isHealthy := range map[float64]bool{1.0 / 30: true, 10: false} {
+		data := newTelemetry()
+		for seconds := -1171.0; seconds < 0; seconds += 30 {
+			for name, value := range map[string]float64{
+				"client_requests_per_second": callRate, "client_error_rate": selectValue(seconds > -40, 1, 0.0),
+			} {
+				data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
+					blocktest.Row{"name": name, "attr.peer.service": "ledger", "value": value})
+			}
+		}
+		if result := data.analyzeAt(t, 0, Request{}); (result.Verdict == report.VerdictNoAnomaly) != isHealthy {
+			t.Errorf("call_rate=%g: summary=%q, expected is_healthy=%t", callRate, result.Summary, isHealthy)
+		}
+	}
+}

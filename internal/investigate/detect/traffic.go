@@ -284,6 +284,10 @@ func (d *detector) examineSilence() {
 		duration > maxAge && silence.First < d.Timeline.CurrentStart {
 		return
 	}
+	// A cell that is longer than the silence does not show whether points a minute apart leave such gaps.
+	if duration < time.Minute && silence.First > 0 && d.Timeline.GetSeconds(silence.First-1) > duration.Seconds() {
+		return
+	}
 	rates := d.fillSeries(func(cell int) (float64, float64) {
 		if d.Timeline.Cells[cell].End <= d.findings.Extent.Start {
 			return 0, 0

@@ -26,13 +26,17 @@ func (d *detector) buildLogarithms(f *family) changepoint.Series {
 	// maxCellWeight keeps the cells in which a slow service completes few requests from being outweighed.
 	const maxCellWeight = 30
 	means, _ := d.buildMeans(f)
+	var rates changepoint.Series
+	if f.Instrument == semconv.Gauge {
+		rates = d.findRequestRates(f)
+	}
 	return d.buildSeries(func(cell int) (sum, weight float64) {
 		if means[cell].Sum <= 0 { // A gauge is zero in an interval without requests.
 			return 0, 0
 		}
 		weight = means[cell].Weight
 		if f.Instrument == semconv.Gauge {
-			weight = max(d.countRequests(f, cell), 1)
+			weight = max(countRequests(rates, cell), 1)
 		}
 		weight = min(weight, maxCellWeight)
 		return portable.Log(means[cell].GetLevel()) * weight, weight

@@ -53,12 +53,26 @@ func (f *family) countAllEvents() (count float64) {
 	return count
 }
 
-// countRequests estimates the number of requests that one cell of the gauge f summarizes.
-func (d *detector) countRequests(f *family, cell int) float64 {
-	if f.IsClient || d.traffic == nil || d.traffic[cell].Weight == 0 {
+// findRequestRates returns the rates of the requests, or of the calls to one peer, that the gauge f summarizes. It
+// returns nil if no metric counts them.
+func (d *detector) findRequestRates(f *family) changepoint.Series {
+	if !f.IsClient {
+		return d.traffic
+	}
+	for _, other := range d.families {
+		if other.IsClient && other.Class == semconv.ClassThroughput && other.Peer == f.Peer {
+			return d.buildRates(other)
+		}
+	}
+	return nil
+}
+
+// countRequests estimates the number of requests in cell, from a result of findRequestRates.
+func countRequests(rates changepoint.Series, cell int) float64 {
+	if rates == nil || rates[cell].Weight == 0 {
 		return assumedRequestCount
 	}
-	return d.traffic[cell].Sum
+	return rates[cell].Sum
 }
 
 // computeRequestSeverity returns the Severity of a shift of series, from a score of about 1 to 10.
@@ -193,9 +207,10 @@ func (d *detector) buildGaugeShares(f *family) changepoint.Series {
 			maxRequestCount = max(maxRequestCount, 1/sample.GetLevel())
 		}
 	}
+	rates := d.findRequestRates(f)
 	for cell, sample := range shares {
-		weight := min(sample.Weight, 1) * d.countRequests(f, cell)
-		if f.IsClient || d.traffic == nil {
+		weight := min(sample.Weight, 1) * countRequests(rates, cell)
+		if rates == nil {
 			weight = min(weight, maxRequestCount)
 		}
 		shares[cell] = changepoint.Sample{Sum: sample.GetLevel() * weight, Weight: weight}
