@@ -24,17 +24,6 @@ var boundsPrecision = precision{36, []resolution{
 	{10 * second, 0}, {minute, 25 * minute}, {5 * minute, recurrenceLookbackNanos},
 }, false}
 
-// layOutBoundsCells gives a baseline cells of at least a minute, because package bounds merges shorter ones.
-func layOutBoundsCells(windows windowPair) cellLayout {
-	layout := boundsPrecision.layOutCells(windows)
-	if times := layout.getWindows(); !times.baseline.IsEmpty() {
-		baseline := divideRange(times.baseline, max(boundsPrecision.selectLevel(times.baseline), 1))
-		current := divideRange(times.current, min(boundsPrecision.selectLevel(times.current), maxCurrentLevel))
-		layout.Grids, layout.CurrentStart = slices.Concat(baseline, current), baseline.CountCells()
-	}
-	return layout
-}
-
 // examineBounds returns entries whose findings are an encoded bounds.Result.
 func (r reader) examineBounds(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
 	timeline := task.Layout.buildTimeline()
@@ -66,7 +55,7 @@ func (a *coverageStage) measureBounds(ctx context.Context) ([]*bounds.Result, er
 	if len(a.scope.Services) == 0 {
 		return nil, nil
 	}
-	task := servicesTask{Layout: layOutBoundsCells(a.windows), IsOngoing: a.request.Current.IsZero()}
+	task := servicesTask{Layout: boundsPrecision.layOutCells(a.windows), IsOngoing: a.request.Current.IsZero()}
 	if a.scope.Root != "" {
 		task.Services = a.scope.ListServices()
 	}

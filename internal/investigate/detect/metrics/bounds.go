@@ -61,9 +61,12 @@ func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) 
 		if f.IsRequest && f.Instrument != semconv.Gauge && f.hasOutcome(semconv.OutcomeRejected) {
 			addSeries(detect.Rejections, detect.UnitRatio, d.buildShares(f, semconv.OutcomeRejected)).CanBeHarmless = true
 		}
-		if f == d.trafficFamily && f.Instrument == semconv.Gauge {
+		switch {
+		case f != d.trafficFamily:
+		case f.Instrument == semconv.Gauge && d.getPointInterval(f) > time.Minute: // One point can fill a whole part.
+		case f.Instrument == semconv.Gauge:
 			addSeries(detect.Throughput, detect.UnitPerSecond, d.buildGaugeTotals(f))
-		} else if f == d.trafficFamily {
+		default:
 			cycle := getCycle(d.getInterval(f))
 			addSeries(detect.Throughput, detect.UnitPerSecond, d.weighKnownIncreases(f, d.averageOverCycle(d.traffic,
 				cycle), cycle)).CanHaveRoutes = true
