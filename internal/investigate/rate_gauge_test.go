@@ -39,7 +39,7 @@ func TestAPartialLossInACounterIsNotHealthyUnlessItIsOfProbes(t *testing.T) {
 		for _, route := range []string{"/pay", "/healthz"} {
 			labels := blocktest.Row{"name": "http_requests_total", "attr.code": "200", "attr.handler": route}
 			data.addCounter(testInstance{service: "payments"}, -900, labels, func(seconds float64) float64 {
-				mean := selectValue(route == lostRoute, newStep(-70, 200, 80)(seconds), 20)
+				mean := selectValue(route == lostRoute, newStep(-60, 200, 110)(seconds), 20)
 				return mean + math.Sqrt(mean)*data.NormFloat64()
 			})
 		}

@@ -53,10 +53,10 @@ func TestABriefBurstOrAWarmUpOfOneHostIsNoAnomaly(t *testing.T) {
 func TestAGrossChangeOfANewHostAtTheEndOfAGivenWindowIsNotHealthy(t *testing.T) {
 	t.Parallel()
 	data := newTelemetry()
-	data.addHealthyServices(1000, -60)
+	data.addHealthyServices(4000, -60)
 	for seconds := range data.generateTimes(-900, 0, 40) {
 		hop := data.drawHop("payments", 20, 0)
-		hop.ownMillis = selectValue(hop.index == 1 && seconds > -70, 220, 20.0)
+		hop.ownMillis = selectValue(hop.index == 1 && seconds > -70, 140, 20.0)
 		if hop.index != 1 || seconds > -300 {
 			data.addRequest(seconds, hop)
 		}
