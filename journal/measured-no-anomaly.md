@@ -66,11 +66,23 @@ The live replay of the fleet's recordings still gives 96 of 96. The property tes
 That is within the noise, but these runs derive their rollups from rows, which hides the cost on a cluster. There, a fleet-wide request without a cause now
 reads the operations and instances of all services on about 90 cells, which the index used to spare it. **That was not measured.** Neither were windows of days.
 
+**On a cluster.** `bench investigations --seed 6113 --incidents 0 --scale 0.002 --nodes 3 --window 3m --requests 100 --repeats 3 --cases first,own`, one run
+each on a shared machine, whose load differed. The last three columns are CPU-s in the profiles of all four rounds.
+
+| Build | Median CPU-s of `own` | Work on rollups | Of that, `examineBounds` | `findSymptoms` |
+|---|---|---|---|---|
+| 0.5.0 | 1.0 | 1.4 | | 1.1 |
+| The first check | 6.3 | 10.8 | 4.2 | 1.6 |
+| Now | 2.6 | 6.5 | 2.1 | 1.6 |
+
+The mix of operations was computed for every service, and is now only for a change. A given baseline no longer starts a second search for older outcomes,
+which it never read. **The cost is still about 2.5 times that of 0.5.0**: the check decodes the cells of every service for the windows of each request, which
+the index spares the search. Cells of a minute for the baseline were reverted: three healthy recordings then had a gross loss in a counter.
+
 ## What remains
 
 - Measure healthy fleet-wide requests, and windows of 1 to 7 days, with 4,000 services on a cluster.
 - The check omits calls, single operations, restarts and resources. Rejections, error logs and counters of failures count only as an outage.
-- A metric whose baseline has only probes gives a gross latency, because `weighRouteMix` runs only for a symptom. Run it for a change too.
 - Most remaining misses are losses of 50 to 90% in gauges, in sparse points, or since before the baseline. An earlier pause of over 5% of the baseline
   blinds the check of throughput, and widens its stated limit accordingly.
 - Late hosts in metrics, and [the limits of containers](bugs/investigation-wrong-resource-limit.md).

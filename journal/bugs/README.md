@@ -8,6 +8,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [New rule groups did not start while the bucket was down](cold-rule-state-blocks-new-rules.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
+- [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
@@ -37,6 +38,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
 - [Completely full disks need an operator](full-disks-need-operator.md)
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
+- [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
 - [A finished rollout was the cause](investigation-draining-instances.md)
 - [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
 - [Wrong answers of investigations that remain](investigation-open-findings.md)

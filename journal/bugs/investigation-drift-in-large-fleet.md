@@ -16,11 +16,12 @@ Status: open
 | Seeds | Services | With a cause | `inconclusive` |
 |---|---|---|---|
 | From 11001, before | 400; 4,000 | 2 of 40; 1 of 16 | 4 of 40; 11 of 16 |
-LARGEROWS
+| From 13001, fresh, without the counts of calls and the last fix | 400; 4,000 | 3 of 40; 4 of 20 | 3 of 40; 7 of 20 |
+| From 15001, fresh, with all fixes | 400; 4,000 | 2 of 32; 3 of 16 | 1 of 32; 5 of 16 |
 
-**What remains.** Of the seven false causes on the seeds from 13001, the four among 4,000 services were checked to predate these fixes. Most are latencies, in
+**What remains.** All seven false causes among 4,000 services on fresh seeds also occur without these fixes. Most are latencies, in
 services with a few requests on paths of unlike lengths, or 1 to 3 nats above the threshold of drift. Most doubts are unstated changes of sampling, and
-a few slow spans that take over five times as long.
+a few slow spans that take over five times as long. In `services_4000/15003`, the screen still selects 1,531 services, which is undiagnosed.
 
 **Not built.** A threshold from the tail of each fleet's weaker symptoms: by the evidence in the reports, it would remove about one false cause in five.
 Treating every slowdown of spans below the threshold of drift as a gap gave `no_anomaly` for 3.5 times the latency during 3 minutes, and was not kept.
