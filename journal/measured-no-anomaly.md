@@ -83,8 +83,8 @@ the index spares the search. Cells of a minute for the baseline were reverted: t
 
 - Measure healthy fleet-wide requests, and windows of 1 to 7 days, with 4,000 services on a cluster.
 - The check omits calls, single operations, restarts and resources. Rejections, error logs and counters of failures count only as an outage.
-- Most remaining misses are losses of 50 to 90% in gauges, in sparse points, or since before the baseline. An earlier pause of over 5% of the baseline
+- Most remaining misses are losses of 50 to 90% [in sparse points](bugs/investigation-partial-loss-in-metrics.md), or since before the baseline. An earlier pause of over 5% of the baseline
   blinds the check of throughput, and widens its stated limit accordingly.
 - Late hosts in metrics, and [the limits of containers](bugs/investigation-wrong-resource-limit.md).
-- Wrong figures and times, recorded changes, and false causes in large fleets were not touched. The weights were not fitted again, and the table of
+- [False causes in large fleets](bugs/investigation-drift-in-large-fleet.md). The weights were not fitted again, and most of the table of
   `docs/accuracy.md` is still that of 0.5.0.
