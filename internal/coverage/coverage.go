@@ -15,7 +15,7 @@ const (
 	StopHorizon = time.Hour
 	// MaxListedOrigins bounds each list of a Coverage.
 	MaxListedOrigins = 8
-	// MaxDetailedServices bounds the services for which Coverage.NotYetDue is set.
+	// MaxDetailedServices bounds the services for which Coverage.NotYetDue has their own origins.
 	MaxDetailedServices = 64
 )
 
@@ -70,9 +70,14 @@ type Coverage struct {
 	OldUnaccountedCount int
 	LastStopTime        int64 // The newest record time of the instances in UnaccountedCount.
 	TimelyCount         int   // Of the current origins.
-	// NotYetDue has other origins that have not delivered up to the window's end. It is set only if the request names
-	// at most MaxDetailedServices services.
+	// NotYetDue has other origins that have not delivered up to the window's end, if the request names at most
+	// MaxDetailedServices services. Its first is always the stream of any service that sets CoveredWithoutStops, if no list has it.
 	NotYetDue []SourceProgress
+	// LateSource is the source of that stream, if its watermark is over shard.MaxTimelyDelay old.
+	LateSource string
+	// SilentSource is the source of an open stream of any service that is no longer awaited, because it has delivered nothing for
+	// LatenessBound. Its watermark precedes the window's end.
+	SilentSource string
 	// Stops has, in time order, the unaccounted instances whose traffic this signal measures: those for whose host it is the
 	// first of traces, logs and metrics that has stopped.
 	Stops []Stop

@@ -17,6 +17,7 @@ func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
 		flags |= wire.EncodeFlags(*isSet) << index
 	}
 	buffer = wire.AppendUvarints(append(buffer, byte(c.Signal), byte(c.Status), flags), uint64(c.OldUnaccountedCount))
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, c.LateSource), c.SilentSource)
 	if c.Status == StatusCovered {
 		return buffer
 	}
@@ -61,6 +62,7 @@ func (c *Coverage) read(reader *responseReader, baseTime int64) {
 	flags := c.listFlags()
 	reader.ReadFlags(flags[:]...)
 	c.OldUnaccountedCount, c.Complete = int(reader.ReadUvarint()), c.Status == StatusCovered
+	c.LateSource, c.SilentSource = reader.readSubstring(), reader.readSubstring()
 	if c.Complete {
 		c.CoveredThrough, c.CoveredWithoutStops = baseTime, baseTime
 		c.DeliveredThrough, c.DeliveredWithoutStops = baseTime, baseTime

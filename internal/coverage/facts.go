@@ -20,8 +20,8 @@ import (
 // nameFacts is the facts about one name.
 type nameFacts struct {
 	times [progress.FactKindCount]int64 // Of the latest fact of each kind, or zero.
-	// firstTimes has those of the earliest progress.FactEnded and progress.FactRunning, rounded down to a second.
-	firstTimes [progress.FactRunning + 1]int64
+	// firstEndTime is that of the earliest progress.FactEnded, rounded down to a second.
+	firstEndTime int64
 	// detail is the hash of the target that has stated progress.FactUnlisted. For progress.FactScraped, it is the mask of
 	// the seconds with a scrape.
 	detail uint64
@@ -47,8 +47,8 @@ func (v *partitionView) addFacts(run progress.Run) {
 		var added nameFacts
 		added.times[fact.Kind] = fact.Time
 		switch length := len(fact.Name) - progress.TargetHashBytes; {
-		case int(fact.Kind) < len(added.firstTimes):
-			added.firstTimes[fact.Kind] = origin.GetFirstTime()
+		case fact.Kind == progress.FactEnded:
+			added.firstEndTime = origin.GetFirstTime()
 		case fact.Kind == progress.FactUnlisted && length >= 0:
 			fact.Name, added.detail = fact.Name[:length], binary.LittleEndian.Uint64(fact.Name[length:])
 		case fact.Kind == progress.FactScraped && length >= 0:
@@ -56,9 +56,6 @@ func (v *partitionView) addFacts(run progress.Run) {
 			added.detail = origin.GetSecondsOfMinute()
 		}
 		nameHash := xxh3.Hash(fact.Name)
-		if fact.Kind == progress.FactRunning && v.facts.values[nameHash].times[fact.Kind] == 0 && fact.Time != 0 {
-			v.addRunningPod(fact.Name)
-		}
 		v.joinFacts(getFactKey(nameHash, fact.Namespace), &added)
 		if fact.Namespace != 0 {
 			v.joinFacts(getFactKey(nameHash, anyNamespace), &added)
@@ -84,9 +81,7 @@ func (f *nameFacts) join(other *nameFacts) {
 	for kind, timeNanos := range other.times {
 		f.times[kind] = max(f.times[kind], timeNanos)
 	}
-	for kind, timeNanos := range other.firstTimes {
-		f.firstTimes[kind] = min(cmp.Or(f.firstTimes[kind], timeNanos), cmp.Or(timeNanos, f.firstTimes[kind]))
-	}
+	f.firstEndTime = min(cmp.Or(f.firstEndTime, other.firstEndTime), cmp.Or(other.firstEndTime, f.firstEndTime))
 }
 
 // getFacts returns the facts about a name for an instance of namespace. An unlisted pod is observed to have ended at the first
@@ -233,7 +228,7 @@ func (v *partitionView) attachFacts(members []instanceStatus) {
 			endTime, observedTime := max(times[progress.FactEnded], times[progress.FactObservedEnded]), times[progress.FactObserved]
 			if endTime > facts.endTime {
 				facts.endTime, facts.ranThrough = endTime, max(times[progress.FactEnded], named.missedTime)
-				facts.endKey, facts.firstEndTime = key, named.firstTimes[progress.FactEnded]
+				facts.endKey, facts.firstEndTime = key, named.firstEndTime
 				if observedTime <= endTime {
 					facts.ranThrough = max(facts.ranThrough, observedTime)
 				}

@@ -165,37 +165,79 @@ func (m *fleetModel) buildCluster(t *testing.T) *testCluster {
 	return cluster
 }
 
+// addDeadHosts adds count streams of tax that stop without a closure or a fact.
+func (m *fleetModel) addDeadHosts(count int) {
+	for index := range count {
+		deliver, lastSecond := m.newLink(false), m.drawFaultSecond()
+		for second := modelStart; second <= lastSecond; second += 10 {
+			batch := newDeclaring(fmt.Sprint("dead-", index), model.Logs, second, second).withReceiveTime(deliver(second))
+			batch.service = "tax"
+			m.batches = append(m.batches, batch)
+		}
+	}
+}
+
+// isOutsideBounds reports whether at second now the stream of record has not carried ledger, and has delivered nothing for over
+// LatenessBound. The current outage of the store, and the retries after it, do not count.
+func (m *fleetModel) isOutsideBounds(record modelRecord, now int) bool {
+	lastDelivery := 0
+	for _, batch := range m.batches {
+		if batch.host == record.host && batch.session != "new" && batch.receivedAt <= now {
+			lastDelivery = max(lastDelivery, batch.receivedAt)
+		}
+	}
+	hasCarriedService := slices.ContainsFunc(m.records, func(other modelRecord) bool { return other.host == record.host && other.receivedAt <= now })
+	if m.outage.first <= now && now <= m.outage.end+45 {
+		now = m.outage.first
+	}
+	return record.isDeclared && !hasCarriedService && now-lastDelivery > int(LatenessBound.Seconds())
+}
+
 // findViolation returns the index of a record that breaks the promise of coverage for window at second now, or -1.
 func (m *fleetModel) findViolation(coverage string, window secondRange, now int) int {
 	return slices.IndexFunc(m.records, func(record modelRecord) bool {
 		return isCovered(coverage) && window.contains(record.second) && record.knownAt <= now && now < record.receivedAt &&
-			(record.isBounded || coverage == "complete")
+			(record.isBounded && !m.isOutsideBounds(record, now) || coverage == "complete")
 	})
+}
+
+// checkFleet returns the time through which ledger is covered after all deliveries.
+func checkFleet(t *testing.T, seed uint64, deadHostCount int) (coveredThrough int64) {
+	m := newFleetModel(seed)
+	m.addDeadHosts(deadHostCount)
+	cluster := m.buildCluster(t)
+	for now := modelFaultStart - 10; now < modelSettled; now += 1 + m.random.IntN(10) {
+		if m.outage.contains(now) {
+			cluster.sealEpoch(getTime(now), 3)
+		} else {
+			cluster.sealEpoch(getTime(now))
+		}
+		window := secondRange{end: now - m.random.IntN(m.drawValue(30, 150, 400))}
+		window.first = window.end - 1 - m.random.IntN(120)
+		coverage := cluster.readCoverage(model.Logs, window.first, window.end)
+		if index := m.findViolation(coverage, window, now); index >= 0 {
+			t.Fatalf("window=%v has coverage=%s at second=%d without record=%+v; outage=%v", window, coverage, now, m.records[index], m.outage)
+		}
+	}
+	snapshot := cluster.sealEpoch(getTime(modelSettled))
+	page := listOrigins(t, cluster.services[0])
+	coverage := cluster.readCoverage(model.Logs, modelStart, modelSettled-130)
+	if !isCovered(coverage) || page.Counts["lagging"] != deadHostCount || page.Counts["unaccounted"] > 0 || deadHostCount > 0 && coverage != "estimated" {
+		t.Errorf("coverage=%s after all deliveries, with counts=%v and dead_host_count=%d", coverage, page.Counts, deadHostCount)
+	}
+	result, err := cluster.services[0].GetReadCoverage(t.Context(), snapshot, model.Logs, []string{"ledger"},
+		model.TimeRange{Start: getTime(modelStart), End: getTime(modelSettled)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result.CoveredThrough
 }
 
 func TestRandomFleetIsCoveredOnlyAndAlwaysAfterItsDeliveries(t *testing.T) {
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := newFleetModel(seed)
-			cluster := m.buildCluster(t)
-			for now := modelFaultStart - 10; now < modelSettled; now += 1 + m.random.IntN(10) {
-				if m.outage.contains(now) {
-					cluster.sealEpoch(getTime(now), 3)
-				} else {
-					cluster.sealEpoch(getTime(now))
-				}
-				window := secondRange{end: now - m.random.IntN(m.drawValue(30, 150, 400))}
-				window.first = window.end - 1 - m.random.IntN(120)
-				coverage := cluster.readCoverage(model.Logs, window.first, window.end)
-				if index := m.findViolation(coverage, window, now); index >= 0 {
-					t.Fatalf("window=%v has coverage=%s at second=%d without record=%+v; outage=%v", window, coverage, now, m.records[index], m.outage)
-				}
-			}
-			cluster.sealEpoch(getTime(modelSettled))
-			page := listOrigins(t, cluster.services[0])
-			coverage := cluster.readCoverage(model.Logs, modelStart, modelSettled-130)
-			if !isCovered(coverage) || page.Counts["lagging"]+page.Counts["unaccounted"] > 0 {
-				t.Errorf("coverage=%s after all deliveries, with counts=%v", coverage, page.Counts)
+			if expected, actual := checkFleet(t, seed, 0), checkFleet(t, seed, 1+int(seed%3)); actual != expected {
+				t.Errorf("covered_through=%d beside dead hosts, expected %d as without them", actual, expected)
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/progress"
 )
 
 func TestConcurrentBackfillIsIncompleteWithoutItsFirstRequests(t *testing.T) {
@@ -65,6 +66,16 @@ func TestWindowOfALostBackfillIsLost(t *testing.T) {
 		violation = fmt.Errorf("loss=%+v a day before the recovery", loss)
 	}
 	knownbugtest.ExpectFailure(t, "lost_backfill_reads_estimated", violation)
+}
+
+func TestWindowIsIncompleteWithoutARunningPodThatHasNeverDelivered(t *testing.T) {
+	cluster := newSenderCluster(t, []sender{newRelayed("ledger-0", model.Traces, 0, endOfTests)})
+	cluster.insertFacts(newFact("ledger-0", progress.FactRunning, 0), newFact("ledger-1", progress.FactRunning, 0))
+	var violation error
+	if coverage := getWindowCoverage(t, cluster.services[0], cluster.sealEpoch(getTime(2200)), "ledger")[0]; coverage.Complete {
+		violation = fmt.Errorf("coverage=%+v lacks the records of ledger-1", coverage)
+	}
+	knownbugtest.ExpectFailure(t, "running_pod_without_records_is_unnoticed", violation)
 }
 
 // Lost nodes that reach neither the survivors nor the bucket can acknowledge batches for any time.

@@ -57,7 +57,6 @@ type partitionView struct {
 	indexes        sharedMap[string, int] // Into services, by name.
 	closures       sharedMap[progress.Sender, progress.Tick]
 	facts          sharedMap[uint64, nameFacts] // Of the whole tenant, by getFactKey.
-	runningPods    sharedMap[string, *podList]  // By workload.
 	pendingByShard sharedMap[model.ShardID, pendingTimes]
 
 	entryCount int // Of its services and instances.
@@ -302,7 +301,6 @@ func (s *Service) derivePartition(
 	view.services, view.entryCount = make([]serviceView, len(previous.services)), previous.entryCount
 	view.indexes.values, view.closures.values = previous.indexes.values, previous.closures.values
 	view.facts.values, view.pendingByShard.values = previous.facts.values, previous.pendingByShard.values
-	view.runningPods.values = previous.runningPods.values
 	for index := range view.services {
 		service, sharedView := &view.services[index], &previous.services[index]
 		service.name, service.instances, service.indexes.values = sharedView.name, sharedView.instances,

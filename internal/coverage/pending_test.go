@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -56,6 +57,44 @@ func TestWindowWaitsForTheStreamsOfOtherServices(t *testing.T) {
 			if isListed != (expected != "complete") {
 				t.Errorf("%s: a request for all services has is_listed=%t at second=%d", name, isListed, second)
 			}
+		}
+	}
+}
+
+// The window of ledger ends at second 2380, and the epoch is sealed at second 2400.
+func TestOnlyADeliveringStreamDelaysOtherServices(t *testing.T) {
+	newHost := func(name string, last int) sender {
+		return newDeclaring(name, model.Logs, 0, last).with(func(s *sender) { s.service = "tax" })
+	}
+	var deadHosts []sender
+	for last := 1000; last <= 2200; last += 10 {
+		deadHosts = append(deadHosts, newHost(fmt.Sprint("dead-", last), last).with(func(s *sender) { s.first = last - 20 }))
+	}
+	type outcome struct{ coverage, lateSource, silentSource string }
+	for name, testCase := range map[string]struct {
+		senders  []sender
+		expected outcome
+	}{
+		"on time":          {[]sender{newHost("b", endOfTests)}, outcome{"complete", "", ""}},
+		"60 s late":        {[]sender{newHost("b", endOfTests).withDelay(60)}, outcome{"not_yet_due", "b", ""}},
+		"300 s late":       {[]sender{newHost("b", endOfTests).withDelay(300)}, outcome{"not_yet_due", "b", ""}},
+		"silent for 110 s": {[]sender{newHost("b", 2290)}, outcome{"not_yet_due", "b", ""}},
+		"silent for 130 s": {[]sender{newHost("b", 2270)}, outcome{"estimated", "", "b"}},
+		"closed":           {[]sender{newHost("b", 2270).with(func(s *sender) { s.isClosed = true })}, outcome{"complete", "", ""}},
+		"many are silent":  {append(slices.Clone(deadHosts), newHost("b", endOfTests)), outcome{"estimated", "", "dead-2200"}},
+		"silent and late":  {append(slices.Clone(deadHosts), newHost("b", endOfTests).withDelay(60)), outcome{"not_yet_due", "b", "dead-2200"}},
+	} {
+		cluster := newSenderCluster(t, append(testCase.senders, newDeclaring("a", model.Logs, 0, endOfTests)))
+		snapshot := cluster.sealEpoch(getTime(2400))
+		coverages, err := cluster.services[0].GetWindowCoverage(t.Context(), snapshot, []string{"ledger"},
+			model.TimeRange{Start: getTime(2300), End: getTime(2380)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		entry := coverages[0]
+		actual := outcome{cluster.readCoverage(model.Logs, 2300, 2380), entry.LateSource, entry.SilentSource}
+		if actual != testCase.expected || !entry.Complete && (len(entry.NotYetDue) != 1 || entry.NotYetDue[0].Source != "b") {
+			t.Errorf("%s: outcome=%+v not_yet_due=%v, expected %+v", name, actual, entry.NotYetDue, testCase.expected)
 		}
 	}
 }

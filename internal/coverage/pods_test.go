@@ -33,25 +33,13 @@ var (
 	bothUnaccounted, firstUnaccounted = [2]string{"unaccounted", "unaccounted"}, [2]string{"unaccounted", "estimated"}
 )
 
-func TestRunningPodWithoutRecordsLags(t *testing.T) {
-	const running, ended = progress.FactRunning, progress.FactEnded
-	sibling := []sender{newRelayed("ledger-0", model.Traces, 0, endOfTests)}
-	stated, started := newFact("ledger-0", running, 0), newFact("ledger-1", running, 1800)
+func TestRunningPodThatDeliversUnderAnotherNameDoesNotLag(t *testing.T) {
+	sibling, pod := newRelayed("ledger-0", model.Traces, 0, endOfTests), newRelayed("ledger-1", model.Traces, 0, endOfTests)
+	facts := []progress.Fact{newFact("ledger-0", progress.FactRunning, 0), newFact("ledger-1", progress.FactRunning, 1800)}
 	checkPodCases(t, map[string]podCase{
-		"it never delivers":      {sibling, []progress.Fact{stated, started}, bothLagging},
-		"the fact is repeated":   {sibling, []progress.Fact{stated, started, newFact("ledger-1", running, 2390)}, bothLagging},
-		"it starts later":        {sibling, []progress.Fact{stated, newFact("ledger-1", running, 2050)}, [2]string{"estimated", "lagging"}},
-		"it ends with a backlog": {sibling, []progress.Fact{stated, started, newFact("ledger-1", ended, 2050)}, firstUnaccounted},
-		"it ends at once":        {sibling, []progress.Fact{stated, started, newFact("ledger-1", ended, 1810)}, bothCovered},
-		"it delivers": {
-			append([]sender{newRelayed("ledger-1", model.Traces, 1850, endOfTests)}, sibling...), []progress.Fact{stated, started}, bothCovered,
-		},
-		"another workload":       {sibling, []progress.Fact{stated, newFact("tax-1", running, 1800)}, bothCovered},
-		"its service pauses":     {[]sender{sibling[0].withInterval(100)}, []progress.Fact{stated, started}, bothCovered},
-		"instances name no pods": {[]sender{newRelayed("a", model.Traces, 0, endOfTests)}, []progress.Fact{stated, started}, bothCovered},
-		"pods declare watermarks": {
-			[]sender{newDeclaring("ledger-0", model.Traces, 0, endOfTests)}, []progress.Fact{stated, started}, bothLagging,
-		},
+		"behind an agent":    {[]sender{sibling, newDeclaring("node-b", model.Traces, 0, endOfTests)}, facts, bothCovered},
+		"as another service": {[]sender{sibling, pod.with(func(s *sender) { s.service = "canary" })}, facts, bothCovered},
+		"it stalls":          {[]sender{sibling, pod.with(func(s *sender) { s.last = 1900 })}, facts, bothLagging},
 	})
 }
 

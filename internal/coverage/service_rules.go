@@ -65,7 +65,6 @@ func (s *serviceStatus) release() {
 func (v *partitionView) classifyService(service *serviceView, visit func(model.Signal, []originStatus)) {
 	result := v.classifyInstances(&v.clock, service)
 	v.markOverdueOrigins(service, result.instances)
-	v.awaitRunningPods(service, result)
 	for index := range result.instances {
 		v.clock.awaitUnsentSignals(&result.instances[index], result)
 	}

@@ -22,8 +22,8 @@ type signalSummary struct {
 	measurableTime             int64 // See Coverage.MeasurableThrough.
 	// estimatedTimes has the times at which an origin can have a record that no watermark excludes.
 	estimatedTimes model.TimeRange
-	pendingRanges  []model.TimeRange // See pendingLimit.estimatedRanges. All services share it.
-	clockLead      time.Duration     // The highest of its origins.
+	pending        *pendingLimit // All services share it.
+	clockLead      time.Duration // The highest of its origins.
 	timelyCount    int
 	// isServiceDelivering means that any signal of the service has a current origin.
 	isServiceDelivering bool
@@ -41,8 +41,8 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 		v.classifyService(service, func(signal model.Signal, statuses []originStatus) {
 			summary := v.clock.summarizeSignal(signal, statuses, isDetailed)
 			summary.service, summary.assumptions.HasForgottenOrigins = service.name, service.forgottenSignals.contains(signal)
-			limit := &v.pendingLimits.Get(v.computePendingLimits)[signal]
-			summary.coveredTime, summary.pendingRanges = min(summary.coveredTime, limit.coveredTime), limit.estimatedRanges
+			summary.pending = &v.pendingLimits.Get(v.computePendingLimits)[signal]
+			summary.coveredTime = min(summary.coveredTime, summary.pending.coveredTime)
 			summaries = append(summaries, summary)
 		})
 		isDelivering := slices.ContainsFunc(summaries, func(summary signalSummary) bool { return summary.timelyCount > 0 })
@@ -141,7 +141,7 @@ type signalIndex struct {
 	timely  []*signalSummary // By ascending coveredTime.
 	// stalledTraces is the part of overdue that ListStalledTraces returns.
 	stalledTraces []*signalSummary
-	estimated     []*signalSummary // Those of timely with estimatedTimes or pendingRanges, by descending end.
+	estimated     []*signalSummary // Those of timely with estimatedTimes or pendingLimit.estimatedRanges, by descending end.
 }
 
 func (s *signalSummary) isStalled() bool {
@@ -189,7 +189,7 @@ func (v *partitionView) buildSignalIndex() *signalIndex {
 		}
 	}
 	result.estimated = slices.DeleteFunc(slices.Clone(result.timely), func(summary *signalSummary) bool {
-		return summary.estimatedTimes.IsEmpty() && len(summary.pendingRanges) == 0
+		return summary.estimatedTimes.IsEmpty() && len(summary.pending.estimatedRanges) == 0
 	})
 	slices.SortStableFunc(result.estimated, func(a, b *signalSummary) int {
 		return cmp.Compare(b.estimatedTimes.End, a.estimatedTimes.End)

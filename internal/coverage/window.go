@@ -119,7 +119,7 @@ func (x *signalIndex) visitIncomplete(parameters checkParameters, visit func(sum
 }
 
 func (s *signalSummary) isEstimated(window model.TimeRange) bool {
-	return s.estimatedTimes.Overlaps(window) || s.assumptions.HasForgottenOrigins || slices.ContainsFunc(s.pendingRanges, window.Overlaps)
+	return s.estimatedTimes.Overlaps(window) || s.assumptions.HasForgottenOrigins || slices.ContainsFunc(s.pending.estimatedRanges, window.Overlaps)
 }
 
 // checkWindow sets the coverage of window to the minimum over the origins.
@@ -158,6 +158,7 @@ func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signa
 			c.MeasurableThrough = summary.measurableTime
 		}
 	}
+	c.addPendingSources(now, window, summary.pending)
 	c.IsEstimated = summary.isEstimated(window) || c.UnaccountedCount+c.OldUnaccountedCount > 0
 	switch {
 	case c.CoveredThrough >= window.End:

@@ -97,11 +97,25 @@ func (a *coverageStage) addAssumptionNotes() {
 		"A running instance has not sent a signal for over 15 minutes that had never paused before, such as the %s of %s. "+
 			"Coverage no longer waits for it.")
 	a.addNodeOutageNote()
+	a.addPendingSourceNotes()
 	if slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.Status == coverage.StatusLost }) {
 		a.omissions = append(a.omissions, "A restore or a quorum recovery can have lost acknowledged records of the window.")
 	} else if slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.HasPossibleLoss }) {
 		a.notes = append(a.notes, "A restore or a quorum recovery has lost acknowledged batches of another time. The window can "+
 			"lack those of a backfill or of a wrong clock, and any that the lost nodes acknowledged if they kept running.")
+	}
+}
+
+// addPendingSourceNotes names a stream with watermarks that delays the coverage of other services, and one that no longer does.
+func (a *coverageStage) addPendingSourceNotes() {
+	if index := slices.IndexFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.LateSource != "" }); index >= 0 {
+		a.notes = append(a.notes, fmt.Sprintf("The %s of every service wait up to %g minutes for the late watermark of %s, "+
+			"because an instance can have started there.", a.coverage[index].Signal, coverage.LatenessBound.Minutes(), a.coverage[index].LateSource))
+	}
+	if index := slices.IndexFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.SilentSource != "" }); index >= 0 {
+		a.notes = append(a.notes, fmt.Sprintf("Open streams with watermarks, such as the %s of %s, have delivered nothing for over %g minutes. "+
+			"The records of instances that have started there can be missing.",
+			a.coverage[index].Signal, a.coverage[index].SilentSource, coverage.LatenessBound.Minutes()))
 	}
 }
 

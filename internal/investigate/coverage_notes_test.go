@@ -77,6 +77,19 @@ func TestGapNamesLateRecords(t *testing.T) {
 	}
 }
 
+func TestGapNamesALateOrSilentSourceOfAnotherService(t *testing.T) {
+	t.Parallel()
+	for expected, entry := range map[string]coverage.Coverage{
+		"late watermark of host-b":       {Status: coverage.StatusNotYetDue, CoveredThrough: convertSeconds(-60), LateSource: "host-b"},
+		"host-b, have delivered nothing": {Complete: true, SilentSource: "host-b"},
+	} {
+		entry.Service, entry.Signal = "tax", model.Logs
+		if !hasGap(t, getTelemetrySnapshot(), entry, expected) {
+			t.Errorf("coverage=%+v gives no gap with text=%q", entry, expected)
+		}
+	}
+}
+
 func TestNoAnomalyHasNoGapAboutUnlistedSignals(t *testing.T) {
 	t.Parallel()
 	entry := coverage.Coverage{

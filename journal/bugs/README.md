@@ -18,6 +18,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
+- [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
 - [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
@@ -181,6 +182,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The status counted copies that the scrub had found damaged](damaged-copies-small-cases-status.md)
 - [One damaged manifest file stopped the deletion of all archived parts](damaged-manifest-stops-expiry.md)
 - [One damaged manifest file stopped the sweep and every erasure](damaged-manifest-stops-sweep.md)
+- [One dead host with watermarks delayed every alert by 2 minutes](dead-host-delays-every-service.md)
 - [`declare-lost` retired a running node with the last copies](declare-lost-accepts-running-node.md)
 - [A node that was declared lost deleted the only copy of batches](declared-lost-node-deletes-only-copy.md)
 - [One coverage read took twice a node's memory](declared-services-exhaust-memory.md)
@@ -631,7 +633,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
-- [A running pod that had never delivered was not noticed](running-pod-without-records-is-unnoticed.md)
+- [A `running` fact made a healthy service lag for ever](running-fact-makes-healthy-service-lag.md)
 - [The status called one copy safe, and four of five voters unsafe](safe-status-with-one-copy.md)
 - [The status said safe while missing objects were uploaded again](safe-while-objects-are-restored.md)
 - [The status was safe while only one node reached the bucket](safe-with-bucket-on-one-node.md)

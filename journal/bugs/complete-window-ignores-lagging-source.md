@@ -15,7 +15,7 @@ and make it `estimated` afterwards. Rejected:
 - `complete` after the lateness bound. A longer backlog then breaks the promise.
 - Sending every declaration to every partition, which is up to 8 times the data.
 
-**Cost.** A window waits for the tenant's oldest open watermark of the signal, up to 2 minutes, and so do rules. A stream that stops without a closure or an end keeps all later windows of its signal `estimated`.
+**Cost.** A window waits for the tenant's oldest open watermark of the signal, up to 2 minutes, and so do rules, unless that stream [is silent](dead-host-delays-every-service.md). A stream that stops without a closure or an end keeps all later windows of its signal `estimated`.
 `DeliveredThrough` is unchanged, so causes that rest on absent records are named as early as before.
 
 **Test.** `TestWindowWaitsForTheStreamsOfOtherServices` and `TestRandomFleetIsCoveredOnlyAndAlwaysAfterItsDeliveries`. The former's predecessor and the latter failed without the fix.

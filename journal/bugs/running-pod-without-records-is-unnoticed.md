@@ -1,16 +1,15 @@
-# A running pod that had never delivered was not noticed
+# A running pod that has never delivered is not noticed
 
-Status: fixed
+Status: open
 
 **Found by** the developers.
 
-**Symptom.** A window was covered although a pod with a `running` fact had delivered nothing.
+**Symptom.** A window is covered although a pod with a `running` fact has delivered nothing.
 
-**Cause.** Facts were only looked up for the instances that had records.
+**Cause.** Facts are only looked up for the instances that have records.
 
-**Fix.** A stated pod belongs to the service with the name of its workload, if another stated pod of that workload is an instance of it. It lags after 2 minutes in the signals that those send without a pause.
-If it then ends, its time is `unaccounted` for 15 minutes. Rejected: all signals, which makes a service with rare logs lag for ever; and names without such a sibling, which need not be those of instances.
+**Failed attempt.** A stated pod was assigned to the service with the name of its workload, and lagged after 2 minutes unless it was an instance of that service. That made
+[healthy services lag for ever](running-fact-makes-healthy-service-lag.md), and was undone. A fix must know that no record of the tenant has the pod's name. That needs the pods
+of each stream with watermarks, which shards do not keep, and the instances of all partitions.
 
-**Cost.** A standby that is stated to run and sends no signal at all lags.
-
-**Test.** `TestRunningPodWithoutRecordsLags`, whose first case failed without the fix.
+**Test.** `TestWindowIsIncompleteWithoutARunningPodThatHasNeverDelivered` is an expected failure.
