@@ -13,5 +13,6 @@ If its preferred replica has no gap, only that one's samples in the range are ke
 counts or not by the samples beyond it, so an instant query would differ from the step of a range.
 
 **Cost.** The time for the margins stays, and a query that needs compaction scans its range once more. Series with a failover within 6 minutes of the range keep the samples of their margins.
+In one run each on a busy machine, instant queries of 60,000 series on nodes of 1 GiB took 9 to 16 s, against 15 to 21 s before this fix and 2 to 4 s with 0.5.0. That data got no 422 before the fix either, so only the test shows the refusal.
 
 **Test.** `TestRegularReplicasFitTheMemoryOfTheirRange`, seen failing. It replaces an expected failure that demanded a single scan. `TestInstantQueryEqualsTheStepOfAnyRangeQuery` now also compares each result with that of compaction.
