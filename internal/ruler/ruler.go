@@ -63,6 +63,7 @@ type Service struct {
 	coverages  *cache.Cache[coverageKey, []coverage.Coverage]
 	activities *cache.Cache[activityKey, logActivity]
 	ruleSets   ruleSetCache
+	listings   *listingQueue
 
 	evaluations *prometheus.CounterVec
 
@@ -86,7 +87,7 @@ func NewService(options Options) (*Service, error) {
 	}
 	sender.hasCatalog = options.Control.HasReadLease
 	s := &Service{
-		options: options, sender: sender, tenants: map[string]*tenantRunners{},
+		options: options, sender: sender, tenants: map[string]*tenantRunners{}, listings: newListingQueue(),
 		coverages:  cache.New[coverageKey, []coverage.Coverage](coverageCacheBytes),
 		activities: cache.New[activityKey, logActivity](activityCacheBytes),
 		evaluations: promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/rules"
@@ -63,7 +64,17 @@ func (s *Service) handleStatus(ctx context.Context, request statusRequest) ([]*g
 }
 
 // ListGroups returns the rules and alerts of tenant. It reads the record log for a group whose owner does not answer.
-func (s *Service) ListGroups(ctx context.Context, tenant string) ([]client.RuleGroup, error) {
+func (s *Service) ListGroups(ctx context.Context, tenant string) (groups []client.RuleGroup, _ error) {
+	err := s.listings.runListing(ctx, tenant, func() (_ int64, err error) {
+		var sizeBytes atomic.Int64
+		groups, err = s.describeGroups(ctx, tenant, &sizeBytes)
+		return sizeBytes.Load(), err
+	})
+	return groups, err
+}
+
+// describeGroups is ListGroups. It adds the memory of the alerts to sizeBytes.
+func (s *Service) describeGroups(ctx context.Context, tenant string, sizeBytes *atomic.Int64) ([]client.RuleGroup, error) {
 	const readConcurrency = 8
 	set, err := s.readRuleSet(ctx, tenant)
 	if err != nil {
@@ -93,6 +104,7 @@ func (s *Service) ListGroups(ctx context.Context, tenant string) ([]client.RuleG
 		}
 		status.Failure = cmp.Or(status.Failure, current.describeDelay(&status.State, s.getTime(), s.options.Config.MaxWait))
 		result[index] = current.describe(status)
+		sizeBytes.Add(listingSizeFactor * status.State.getSizeBytes())
 		return nil
 	})
 }

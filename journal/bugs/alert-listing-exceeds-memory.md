@@ -15,4 +15,6 @@ rejected, because a listing cannot be narrowed, and one above the limit of a req
 passed on instead of falling back to the record log. Cost: in a storm, concurrent listings get 429. They share no fetch, and
 `exclude_alerts` still applies only afterwards. The parsed rule files of all tenants remain outside any reservation.
 
-**Test.** `TestConcurrentListingsStayWithinTheMemoryPool`, `TestToolHoldsMemoryForItsResponseUntilItsRequestEnds`.
+On a busy machine, all 200 listings of a burst were then refused, because each held a part of its memory. Listings now queue for up to 5 s, by the size of their tenant's last one.
+
+**Test.** `TestBurstOfLargeListingsIsNotRefusedWhole`, seen to fail without the queue, `TestConcurrentListingsStayWithinTheMemoryPool`, `TestToolHoldsMemoryForItsResponseUntilItsRequestEnds`.
