@@ -1,10 +1,12 @@
 package investigate
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -101,5 +103,75 @@ func TestCPUTimeIsPairedWithTheLimitOfItsContainer(t *testing.T) {
 			}
 		}
 		checkCauses(t, data.analyze(t, Request{}), expected)
+	}
+}
+
+// testPod uses memory from start to end, with a point every 15 s. It has a series of its limit until limitEnd.
+type testPod struct {
+	start, end, limitEnd float64
+	uses                 [2]float64 // Before and after -600 s.
+	limit                float64
+}
+
+// analyzePods gives each of pods its own host, unless isOneProcess reports all of them.
+func analyzePods(t *testing.T, useName, limitName string, isOneProcess bool, pods ...testPod) *report.Result {
+	t.Helper()
+	data := newTelemetry()
+	for index, pod := range pods {
+		instance := testInstance{service: "payments", index: selectValue(isOneProcess, 0, index)}
+		instance.resource = blocktest.Row{"attr.pod": fmt.Sprint(index)}
+		for seconds := pod.start; seconds < pod.end; seconds += 15 {
+			use := pod.uses[selectValue(seconds > -600, 1, 0)] * (1 + 0.005*data.Float64())
+			if data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": useName, "value": 1e6 * use}); seconds < pod.limitEnd {
+				data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": limitName, "value": 1e6 * pod.limit})
+			}
+		}
+	}
+	return data.analyze(t, Request{})
+}
+
+const containerUseName, containerLimitName = "container_memory_working_set_bytes", "container_spec_memory_limit_bytes"
+
+func TestALimitEndsWithItsSeries(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		pods     []testPod
+		expected string
+	}{
+		"removed in place": {[]testPod{{-3600, 0, -900, [2]float64{350, 520}, 500}}, ""},
+		"removed by a rollout": {[]testPod{
+			{-3600, -330, 0, [2]float64{350, 350}, 500}, {-330, 0, -3600, [2]float64{520, 520}, 0},
+		}, ""},
+		"new pod without one": {[]testPod{
+			{-3600, 0, 0, [2]float64{300, 300}, 500}, {-600, 0, -3600, [2]float64{600, 600}, 0},
+		}, ""},
+		"late by two minutes": {[]testPod{{-3600, 0, -120, [2]float64{200, 490}, 500}}, "payments resource map[]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkCauses(t, analyzePods(t, containerUseName, containerLimitName, false, testCase.pods...), testCase.expected)
+		})
+	}
+}
+
+func TestScrapePhasesDoNotChangeTheShareOfALimit(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][2]string{{containerUseName, containerLimitName}, {"jvm_memory_used_bytes", "jvm_memory_max_bytes"}} {
+		for phase := 1.0; phase < 30; phase += 4 {
+			t.Run(fmt.Sprint(names[0], " ", phase), func(t *testing.T) {
+				t.Parallel()
+				first := testPod{-3600 + phase, 0, 0, [2]float64{400, 400}, 2000}
+				second := testPod{-3593 + phase, 0, 0, [2]float64{485, 485}, 500}
+				checkCauses(t, analyzePods(t, names[0], names[1], false, first, second), "")
+				second.uses[0] = 200
+				if result := analyzePods(t, names[0], names[1], false, first, second); len(result.Causes) != 1 && names[0] == containerUseName {
+					t.Errorf("a full pod with a lower limit has summary=%q, expected one cause", result.Summary)
+				}
+				first.uses, first.limit = [2]float64{200, 200}, 500
+				if result := analyzePods(t, names[0], names[1], true, first, second); len(result.Causes) != 1 {
+					t.Errorf("a full pod with an equal limit has summary=%q, expected one cause", result.Summary)
+				}
+			})
+		}
 	}
 }

@@ -60,7 +60,7 @@ func (a *explanationStage) explainIncidents(
 	// Each of these steps sets its own fields, and reads none that another sets.
 	steps := [...]func(context.Context, []*explain.Incident) error{
 		(&changeStage{a.screenStage}).loadChanges, a.contrastReleases, a.findLoads, shared.findFaults,
-		componentStage{a.screenStage}.prefetchSigns,
+		a.findLosingCallers, componentStage{a.screenStage}.prefetchSigns,
 	}
 	err = admission.ForEach(ctx, len(steps), len(steps), func(ctx context.Context, index int) error { return steps[index](ctx, incidents) })
 	if err != nil {

@@ -38,3 +38,30 @@ func TestACalleeIsNamedByTheURLOrAddressOfItsCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOfManyHostsIsTheDependencyOnlyIfItAloneFails(t *testing.T) {
+	t.Parallel()
+	for _, format := range []string{"shard-%d.acquirer.com", "203.0.113.%d"} {
+		for _, isConfined := range []bool{true, false} {
+			t.Run(fmt.Sprint(format, " ", isConfined), func(t *testing.T) {
+				t.Parallel()
+				data, instance := newTelemetry(), testInstance{service: "payments"}
+				for seconds := range data.generateTimes(-900, 0, 3) {
+					shard := data.IntN(6)
+					status := selectValue(seconds > -300 && (shard == 0 || !isConfined) && data.IntN(4) > 0, 503, 200)
+					request := data.addSpan(instance, nil, newHTTPSpan("POST /pay", semconv.KindServer, status), seconds, seconds+0.05)
+					call := newHTTPSpan("POST", semconv.KindClient, status)
+					call["attr.url.full"] = "https://" + fmt.Sprintf(format, shard) + "/v1"
+					data.addSpan(instance, request, call, seconds+0.001, seconds+0.04)
+				}
+				result := data.analyze(t, Request{})
+				if err := compareFirstCause(result, selectValue(isConfined, fmt.Sprintf(format, 0)+" dependency", "payments service")); err != nil {
+					t.Error(err)
+				}
+				if text := fmt.Sprint(result.Causes); !isConfined && strings.Contains(text, strings.Split(format, "%")[0]) {
+					t.Errorf("causes=%s name one host", text)
+				}
+			})
+		}
+	}
+}

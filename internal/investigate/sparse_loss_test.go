@@ -42,3 +42,21 @@ func TestAReleaseThatStopsItsCallsIsBlamed(t *testing.T) {
 		checkCauses(t, data.analyze(t, Request{}), selectValue(dropsCalls, "shop release map[service.version:v2]", ""))
 	}
 }
+
+func TestARolloutIsNotBlamedForTheCallsOfAnotherCaller(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-3000, 0, 2) {
+		hops := []testHop{data.drawHop("shop", 10, 0), data.drawHop("ledger", 1, 0)}
+		if seconds > -1500+120*float64(hops[0].index) {
+			hops[0].version = "v2"
+		}
+		if data.Float64() < 0.85 {
+			data.addRequest(seconds, hops[0])
+			hops[0] = data.drawHop("billing", 1, 0)
+			hops = hops[:selectValue(seconds > -600, 1, 2)]
+		}
+		data.addRequest(seconds, hops...)
+	}
+	checkCauses(t, data.analyze(t, Request{}), "ledger service map[]")
+}

@@ -295,6 +295,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Undocumented conditions hid documented symptoms](investigation-documented-symptom-missed.md)
 - [One empty cell made a loss of requests a stop of telemetry](investigation-empty-last-cell-is-silence.md)
 - [Harm that had ended was a cause](investigation-ended-harm-is-cause.md)
+- [A limit counts after its series has ended](investigation-ended-limit.md)
 - [A rolled-back release stayed a cause beside a new fault](investigation-ended-origin-in-current-window.md)
 - [An outage that had ended was the cause now](investigation-ended-outage-is-ongoing.md)
 - [Error logs that followed the traffic were a cause](investigation-error-logs-follow-traffic.md)
@@ -329,6 +330,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`no_anomaly` while every request failed](investigation-no-anomaly-is-the-default.md)
 - [A backlog was its own baseline, and a late consumer was unavailable](investigation-old-backlog.md)
 - [One restart, 42 minutes ago, was a cause](investigation-old-single-restart.md)
+- [One of many hosts that fail alike is named as the dependency](investigation-one-of-many-url-hosts.md)
 - [Harm to one operation vanished after an hour](investigation-onset-over-an-hour-ago.md)
 - [Fewer health checks, or more slow requests of one kind, were a cause](investigation-operation-mix.md)
 - [A panic when a database host was alone in its zone](investigation-panic-database-exporter.md)
@@ -353,8 +355,10 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Different causes under one snapshot after spans were resent](investigation-resent-span-order.md)
 - [A rolling release was not named](investigation-rolling-release-missed.md)
 - [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
+- [The rollout of one caller is blamed for the lost calls of another](investigation-rollout-of-other-caller.md)
 - [A scale-down during rising demand stayed inconclusive](investigation-scale-down-during-growth.md)
 - [A scale-up was an outage](investigation-scale-up-is-outage.md)
+- [The phases of scrapes invent or hide an exhausted resource](investigation-scrape-phases-of-limits.md)
 - [A bad release was ruled out](investigation-second-incident-ruled-out.md)
 - [The second wave of an overload was not blamed on the traffic](investigation-second-overload.md)
 - [Bad hosts gave no_anomaly](investigation-several-bad-hosts-no-anomaly.md)

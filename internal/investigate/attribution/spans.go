@@ -42,6 +42,8 @@ type Contrast struct {
 	HasLostTargets bool
 	// Load is the additional work that reaches the candidate, or nil.
 	Load *Load `cbor:"-"`
+	// LosingCallers are those callers with a rollout whose own calls have fallen with the requests of the candidate.
+	LosingCallers []string `cbor:"-"`
 }
 
 // GetEvidence returns about the log Bayes factor of c.Deviance.

@@ -115,11 +115,11 @@ func (p *proposal) proposeReleasesOf(base *Mechanism) (mechanisms []*Mechanism) 
 	return mechanisms
 }
 
-// losesCallsDuring reports whether the location has lost its requests while rollout replaced the instances of caller.
+// losesCallsDuring reports whether the location has lost the calls of caller while rollout replaced its instances.
 // Such a loss grows with each instance, so its onset can be at any time of the rollout.
 func (p *proposal) losesCallsDuring(caller string, rollout *detect.Rollout) bool {
 	onset := p.GetOnset(p.symptom)
-	return p.symptom.Kind == detect.Throughput && slices.Contains(p.Graph.ListCallers(p.plain.Service), caller) &&
+	return slices.Contains(p.contrast.LosingCallers, caller) &&
 		rollout.HasOnset && p.symptom.HasOnset && rollout.OthersEnd < rollout.End &&
 		rollout.Times.Start < onset.End+maxLead && onset.Start < rollout.OthersEnd+maxDelay
 }

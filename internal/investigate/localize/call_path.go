@@ -47,9 +47,10 @@ type CallPath struct {
 	// sets it.
 	IsTruncated bool `cbor:"-"`
 
-	spans        []*callgraph.Span
-	delayedCount int
-	harm         float64 // The sum of profile.measureHarm over the bad requests.
+	spans          []*callgraph.Span
+	delayedCount   int
+	hasPooledHosts bool    // See poolURLHosts.
+	harm           float64 // The sum of profile.measureHarm over the bad requests.
 }
 
 // ListEnds returns the services or the dependency that can be responsible for the origin of t. For the time or the

@@ -35,6 +35,7 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (callPaths []*Cal
 			}
 		}
 		after, currentCount := r.collectCallPaths(usual, symptom.selectGroup(current[symptom.Service]), symptom, symptom.Times)
+		before, after = poolURLHosts(before, after, baselineCount, currentCount)
 		var totalExcess float64
 		var significant []*CallPath
 		for _, callPath := range after {
@@ -65,6 +66,7 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (callPaths []*Cal
 				callPath.setIsHandlerMissing(baseline[callPath.Service], current[callPath.Service])
 				callPath.setIsCallerSlow(baseline[callPath.Service], current[callPath.Service])
 				callPath.IsNamespaceCalled = symptom.IsShared && isNamespaceCalled(current[symptom.Service], callPath.Request)
+				callPath.removePooledHosts()
 				callPaths = append(callPaths, callPath)
 			}
 		}

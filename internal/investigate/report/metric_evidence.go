@@ -113,7 +113,7 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	}
 	if operation, isGauge := gaugeOperations[symptom.Measure]; isGauge {
 		request.Filter, request.GroupBy = append(request.Filter, isNumber("value")),
-			append([]string{getGaugeGroup(symptom)}, extraFields...)
+			append(listGaugeGroups(symptom), extraFields...)
 		request.Aggregates = []query.Aggregate{{Op: operation, Field: "value"}, countRows}
 		return request
 	}
@@ -149,11 +149,17 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	return request
 }
 
-func getGaugeGroup(symptom *detect.Symptom) string {
-	if symptom.IsOfBusiestInstance {
-		return "process"
+// listGaugeGroups returns the fields that identify one instance of a gauge. One process can report the resources of many
+// others, as cAdvisor does, so each series of a resource counts as an instance.
+func listGaugeGroups(symptom *detect.Symptom) []string {
+	switch {
+	case symptom.IsOfBusiestInstance && symptom.Kind == detect.Saturation:
+		return []string{"process", "resource_hash", "labels"}
+	case symptom.IsOfBusiestInstance:
+		return []string{"process"}
+	default:
+		return []string{"host"}
 	}
-	return "host"
 }
 
 // getIncrease returns the increase of one field of a stream. Without m.hasIncreases, it is wrong for a stream that was
@@ -183,9 +189,12 @@ func (m MetricQuery) ComputeLevel(rows []query.Row) (level, weight float64) {
 	if !m.Symptom.IsOfBusiestInstance {
 		return m.computeTotalLevel(rows)
 	}
-	rowsByProcess := map[string][]query.Row{}
+	rowsByProcess, groupCount := map[string][]query.Row{}, 1
+	if _, isGauge := gaugeOperations[m.Symptom.Measure]; isGauge {
+		groupCount = len(listGaugeGroups(m.Symptom))
+	}
 	for _, row := range rows {
-		process := fmt.Sprint(row.Group[0])
+		process := fmt.Sprintf("%q", row.Group[:groupCount])
 		rowsByProcess[process] = append(rowsByProcess[process], row)
 	}
 	for _, processRows := range rowsByProcess {
@@ -307,7 +316,7 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		queries[window].fitWholeIntervals()
 	}
 	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by " +
-		getGaugeGroup(symptom)
+		strings.Join(listGaugeGroups(symptom), ", ")
 	if _, isGauge := gaugeOperations[symptom.Measure]; !isGauge {
 		subject = queries[0].describeRows()
 	}

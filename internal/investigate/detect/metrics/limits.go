@@ -2,9 +2,11 @@ package metrics
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -47,19 +49,42 @@ func getRelativeScale(f, other *family) float64 {
 	}
 }
 
-// buildLimits returns the greatest limit that f states in each cell. A cell without a point has that of the preceding
-// point, or else of the first. The Weight is 0 where the limit is not positive, which means that there is none.
+// iterateLimits yields each index of cells with that of the cell that states its limit: itself, the preceding one with a
+// point, or else the first. It omits those after the end of the series, which is after summary.LookbackNanos without a
+// point, or after twice its last interval if that is longer.
+func iterateLimits(timeline *changepoint.Timeline, cells []summary.MetricCell) iter.Seq2[int, int] {
+	return func(yield func(cell, source int) bool) {
+		source := findFirstPoint(cells)
+		var idleNanos, intervalNanos int64
+		for cell := range cells {
+			if cell > source {
+				idleNanos += timeline.Cells[cell].End - timeline.Cells[cell].Start
+			}
+			if cells[cell].Count > 0 {
+				source, intervalNanos, idleNanos = cell, idleNanos/int64(cells[cell].Count), 0
+			}
+			if idleNanos <= max(summary.LookbackNanos, 2*intervalNanos) && !yield(cell, source) {
+				return
+			}
+		}
+	}
+}
+
+// buildLimits returns the greatest limit that f states in each cell; see iterateLimits. The Weight is 0 where there is
+// none, as a limit that is not positive also means. Unless PairLimits separates its instances, which report at different
+// times, a cell has the greatest limit of the minute up to it.
 func (d *detector) buildLimits(f *family, scale float64) changepoint.Series {
-	source := max(slices.IndexFunc(f.cells, func(cell summary.MetricCell) bool { return cell.Count > 0 }), 0)
-	return d.buildSeries(func(cell int) (sum, weight float64) {
-		if f.cells[cell].Count > 0 {
-			source = cell
+	limits := d.buildSeries(func(int) (sum, weight float64) { return 0, 0 })
+	maxima := d.buildMaxima(f)
+	if !isOfContainer(f) {
+		maxima, _ = d.buildRecentExtremes(f, false)
+	}
+	for cell, source := range iterateLimits(d.timeline, f.cells) {
+		if limit := maxima[source].Sum; limit > 0 {
+			limits[cell] = changepoint.Sample{Sum: scale * limit, Weight: 1}
 		}
-		if limit := f.cells[source].GetMax(); limit > 0 {
-			return scale * limit, 1
-		}
-		return 0, 0
-	})
+	}
+	return limits
 }
 
 // findLoweredLimit returns the metric with the limit of f if that has fallen by a greater factor than the use in shift has
@@ -179,22 +204,38 @@ func (c InstanceCells) selectInstances(indexes []int) []Instance {
 
 func (i Instance) hasContainer() bool { return i.Container.Value != "" }
 
-// sumLimits returns the sum of those of instances that isSelected, in which a cell without a point has the preceding
-// one, or else the first. It returns nil if there is none.
-func (c InstanceCells) sumLimits(instances []Instance, isSelected func(Instance) bool) (total []summary.MetricCell) {
+// sumLimits returns the sum of those of instances that isSelected, or nil if there is none. Each counts from its first
+// point to the end of its series, also in the cells between its points; see iterateLimits. The cells before the first
+// point of all have that one, and others without any instance have a limit of 0.
+func (c InstanceCells) sumLimits(
+	timeline *changepoint.Timeline, instances []Instance, isSelected func(Instance) bool,
+) (total []summary.MetricCell) {
 	for _, instance := range instances {
-		if isSelected(instance) {
-			total = addCells(total, c[instance])
+		if !isSelected(instance) {
+			continue
+		} else if total == nil {
+			total = make([]summary.MetricCell, len(timeline.Cells))
+		}
+		for cell, source := range iterateLimits(timeline, c[instance]) {
+			if source <= cell {
+				total[cell].Add(&c[instance][source])
+			}
 		}
 	}
-	source := max(slices.IndexFunc(total, func(cell summary.MetricCell) bool { return cell.Count > 0 }), 0)
+	firstCell := findFirstPoint(total)
 	for cell := range total {
-		if total[cell].Count > 0 {
-			source = cell
+		if cell < firstCell {
+			total[cell] = total[firstCell]
+		} else if total[cell].Count == 0 {
+			total[cell].AddValue(0)
 		}
-		total[cell] = total[source]
 	}
 	return total
+}
+
+// findFirstPoint returns the index of the first of cells with a point, or 0.
+func findFirstPoint(cells []summary.MetricCell) int {
+	return max(slices.IndexFunc(cells, func(cell summary.MetricCell) bool { return cell.Count > 0 }), 0)
 }
 
 func addCells(total, cells []summary.MetricCell) []summary.MetricCell {
@@ -214,23 +255,34 @@ func PairLimits(timeline *changepoint.Timeline, series []summary.Metric, cells I
 	for _, pair := range listLimitPairs(timeline, series) {
 		uses, limits := cells.selectInstances(pair.use), cells.selectInstances(pair.limit)
 		if len(uses) == 0 || len(limits) == 0 {
+			hasChanged = hasChanged || len(uses) > 0 && len(pair.limit) > 0 // The limit can be that of earlier hosts.
 			continue
 		}
 		replacedIndexes = slices.Concat(replacedIndexes, pair.use, pair.limit)
 		isByContainer := uses[0].hasContainer() && limits[0].hasContainer()
+		isByHost := slices.ContainsFunc(uses, func(use Instance) bool {
+			return slices.ContainsFunc(limits, func(limit Instance) bool { return limit.Host == use.Host })
+		})
 		for _, use := range uses {
 			isOwn := func(limit Instance) bool { return !isByContainer || limit.Container.Value == use.Container.Value }
 			part := Instance{MetricIndex: use.MetricIndex}
 			if isByContainer {
 				part.Container = use.Container
 			}
-			containerLimits := cells.sumLimits(limits, isOwn)
+			containerLimits := cells.sumLimits(timeline, limits, isOwn)
 			// A use that names no container can be that of the one without a limit.
 			if !isByContainer && limits[0].hasContainer() && cells.hasUnlimitedContainer(timeline, series, limits) {
 				containerLimits = nil
 			}
-			hostLimits := cells.sumLimits(limits, func(limit Instance) bool { return isOwn(limit) && limit.Host == use.Host })
+			hostLimits := cells.sumLimits(timeline, limits, func(limit Instance) bool { return isOwn(limit) && limit.Host == use.Host })
+			if hasChanged = hasChanged || hostLimits == nil; hostLimits == nil && isByHost {
+				hostLimits = make([]summary.MetricCell, len(timeline.Cells))
+			}
 			scaled := scaleUse(cells[use], hostLimits, containerLimits)
+			if series[use.MetricIndex].Instrument == semconv.Gauge && !slices.Equal(scaled, cells[use]) {
+				// No query returns the scaled values, so detect.Symptom.IsOfBusiestInstance cannot be confirmed for them.
+				scaled = scaleUse(fillExportIntervals(timeline, cells[use]), hostLimits, containerLimits)
+			}
 			parts[part] = addCells(parts[part], scaled)
 			if containerLimits != nil {
 				limit := limits[slices.IndexFunc(limits, isOwn)]
@@ -301,6 +353,22 @@ func scaleUse(use, hostLimits, containerLimits []summary.MetricCell) []summary.M
 		}
 	}
 	return scaled
+}
+
+// fillExportIntervals returns cells, those of one gauge, with each point repeated until the next one is due.
+func fillExportIntervals(timeline *changepoint.Timeline, cells []summary.MetricCell) []summary.MetricCell {
+	filled, source, maxIdleTime := slices.Clone(cells), findFirstPoint(cells), time.Duration(0)
+	for cell := source + 1; cell < len(cells); cell++ {
+		idleTime := timeline.GetDuration(changepoint.Interval{First: source + 1, End: cell})
+		if cells[cell].Count > 0 {
+			if source = cell; idleTime < time.Minute {
+				maxIdleTime = max(maxIdleTime, idleTime)
+			}
+		} else if timeline.GetDuration(changepoint.Interval{First: source + 1, End: cell + 1}) <= maxIdleTime {
+			filled[cell] = cells[source]
+		}
+	}
+	return filled
 }
 
 // hasSameMaxima compares the cells in which both have a point.

@@ -91,13 +91,17 @@ func (d *detector) getLimit(f *family) float64 {
 	return f.limit
 }
 
-// findLimit returns the last limit of the resource that f measures, in the unit of f, or 0. If the instances have different
-// limits, it returns the one that gives the lowest share. See PairLimits.
+// findLimit returns the limit of the resource that f measures at its last point, in the unit of f, or 0. If the instances have
+// different limits, it returns the one that gives the lowest share. See PairLimits.
 func (d *detector) findLimit(f *family) (limit float64) {
 	if stated, scale := d.findLimitFamily(f); stated != nil && f.Measure == semconv.MeasureFree {
 		return scale * d.buildMinima(stated).Sum(d.timeline.GetCurrent()).GetLevel()
 	} else if stated != nil {
-		return d.buildLimits(stated, scale)[len(f.cells)-1].Sum
+		lastCell := len(f.cells) - 1
+		for lastCell > 0 && f.cells[lastCell].Count == 0 {
+			lastCell--
+		}
+		return d.buildLimits(stated, scale)[lastCell].Sum
 	}
 	for _, other := range d.families {
 		switch scale := getRelativeScale(f, other); {
@@ -219,6 +223,9 @@ func (d *detector) detectExhaustion(f *family, selection instanceSelection) (has
 	isFatal := f.Resource == semconv.ResourceMemory && f.Pool == "" &&
 		findMaxLevel(current.shares[d.timeline.CurrentStart:]) >= 1-margin/2
 	shift := d.scanLoad(f, &current, d.mapLevels(current.shares, func(share float64) float64 { return 1 - share }), test)
+	if selection == extremePoint && shift.Effect > 0 && !d.hasRecentExtremeRisen(f, &shift, test.MinDifference) {
+		return false
+	}
 	if isFatal && shift.CanBeChronic {
 		shift.SetEvidence(detect.ClearEvidence)
 	} else if shift.Effect >= 1 && shift.Evidence < detect.ClearEvidence && shift.MaxEvidence >= detect.ClearEvidence &&
@@ -231,6 +238,17 @@ func (d *detector) detectExhaustion(f *family, selection instanceSelection) (has
 		d.addLoad(f, detect.Saturation, shift, &current)
 	}
 	return shift.IsSignificant()
+}
+
+// hasRecentExtremeRisen reports whether the share of the busiest instance of the gauge f has risen by minDifference in
+// shift. The extreme of a short cell also depends on which instances have a point in it.
+func (d *detector) hasRecentExtremeRisen(f *family, shift *changepoint.Shift, minDifference float64) bool {
+	if f.Instrument != semconv.Gauge {
+		return true
+	}
+	shares := d.measureLoad(f, busiestInstance).shares
+	baseline := shares.Sum(shift.BaselineCells)
+	return baseline.Weight == 0 || shares.Sum(shift.Cells).GetLevel()-baseline.GetLevel() >= minDifference
 }
 
 // scanLoad returns the shift of series, which derives from current, if it is going on or has lasted.
