@@ -8,7 +8,11 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [New rule groups did not start while the bucket was down](cold-rule-state-blocks-new-rules.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
+- [A drained node is blamed for later failures](investigation-drained-node.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
+- [The stated use of a full pod is that of a larger one](investigation-figure-of-larger-pod.md)
+- [A first limit that a container already fills is missed](investigation-first-limit.md)
+- [The onset of old, sparse failures is late](investigation-late-onset.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)

@@ -61,7 +61,7 @@ func iterateLimits(timeline *changepoint.Timeline, cells []summary.MetricCell) i
 				idleNanos += timeline.Cells[cell].End - timeline.Cells[cell].Start
 			}
 			if cells[cell].Count > 0 {
-				source, intervalNanos, idleNanos = cell, idleNanos/int64(cells[cell].Count), 0
+				source, intervalNanos, idleNanos = cell, idleNanos/cells[cell].Count, 0
 			}
 			if idleNanos <= max(summary.LookbackNanos, 2*intervalNanos) && !yield(cell, source) {
 				return

@@ -1,0 +1,14 @@
+# The stated use of a full pod is that of a larger one
+
+Status: open
+
+**Found by** an independent model tester.
+
+**Symptom.** One pod is at 494 of 500 MB. The cause is right, but its figure is the 603 MB of healthy pods with a higher limit.
+
+**Cause.** `PairLimits` scales the use of each host, but the evidence queries the maximum of all of them. Where one cAdvisor reports all pods,
+the comparison of hosts does not separate them either.
+
+**Attempts.** None yet. The symptom would have to keep the pod whose share is the greatest.
+
+**Test.** `TestKnownBugTheFigureOfAFullPodIsThatOfALargerOne` is the expected failure.
