@@ -1,8 +1,10 @@
 package redact_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -66,4 +68,13 @@ func TestProseLosesValuesInLinks(t *testing.T) {
 		WithQuotedValues([]string{"cus9f3k", "asha@example.com", "Asha Rao"})
 	checkProseMasks(t, masker, "See /logs?q=%22«cus9f3k»%22&n=1", "?q=«asha%40example.com»", "?next=%3Fq%3D«asha%2540example.com»",
 		"?q=«Asha+Rao»", `{"url":"?a=1\u0026q=token%3D«abc»%26b"}`, "?q=%22cus9f3kx%22 100% of ravi%40example.com")
+}
+
+func TestAddressThatEndsWithAValueIsKept(t *testing.T) {
+	const text = "k.ravi@example.com"
+	var err error
+	if maskedText := compileValues(t, "ravi@example.com").MaskString(text); maskedText != text {
+		err = fmt.Errorf("text=%q became %q", text, maskedText)
+	}
+	knownbugtest.ExpectFailure(t, "value_after_punctuation_is_masked", err)
 }

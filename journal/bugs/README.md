@@ -69,6 +69,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
 - [A pair of servers with the label `replica` counts twice](thanos-replica-counts-twice.md)
 - [Two old disks beside a down voter lose batches](two-old-disks-beside-down-voter.md)
+- [An erased value was masked inside the values of other people](value-is-masked-inside-another.md)
 - [Values stay in senders' names, hashes, rollups and outside copies](values-that-masks-cannot-reach.md)
 - [A VM that is reverted with its memory can lose batches](vm-reverted-with-memory.md)
 - [A majority waits if one zone fails as another returns](zone-swap-stalls-majority.md)
@@ -728,7 +729,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The upgrade from 0.3.0 deleted reports without a grace period](upgrade-deletes-reports.md)
 - [The upgrade from 0.2.0 made a lagging source idle](upgrade-forgets-lagging-source.md)
 - [`usage` omitted logs that were still readable](usage-precedes-expiry.md)
-- [An erased value was masked inside the values of other people](value-is-masked-inside-another.md)
 - [Selected values stayed in SQL, CSV, HTML and links](values-escape-in-sql-csv-html-and-links.md)
 - [Lines of a values file silently matched nothing](values-file-lines-are-not-erased.md)
 - [The webhook opened incidents for heartbeats and for other tenants](webhook-opens-incident-for-heartbeat.md)

@@ -1,6 +1,6 @@
 # An erased value was masked inside the values of other people
 
-Status: fixed
+Status: limit
 
 **Found by** an independent model tester.
 
