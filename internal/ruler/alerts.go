@@ -38,8 +38,6 @@ type alert struct {
 	// IncompleteTimes has the times, in nanoseconds, at which the recorded series that the alert reads can lack late data.
 	IncompleteTimes model.TimeRange `cbor:",omitzero"`
 	Delay           time.Duration   `cbor:",omitempty"` // The group's wait for data at FiredAt.
-	// UndecidedUntil is the time until which the alert keeps its state, because its range has expired records.
-	UndecidedUntil int64 `cbor:",omitempty"`
 	// Fingerprints has that of the labels of its last true evaluation, and then those of its earlier labels.
 	Fingerprints []uint32 `cbor:",omitempty"`
 }
@@ -94,12 +92,9 @@ func advanceAlerts(
 		earlier := cmp.Or(byLabels[key], current)
 		current.ActiveAt, current.IncompleteTimes = earlier.ActiveAt, earlier.IncompleteTimes
 		current.Fingerprints = joinFingerprints(current.Fingerprints, earlier.Fingerprints)
-		switch {
-		case current.UndecidedUntil > timeMillis:
-			current.ActiveAt, current.WaitingFor = timeMillis, []string{expiredRecordsName}
-		case timeMillis-current.ActiveAt >= time.Duration(rule.For).Milliseconds():
+		if timeMillis-current.ActiveAt >= time.Duration(rule.For).Milliseconds() {
 			current.FiredAt, current.Delay = cmp.Or(earlier.FiredAt, timeMillis), earlier.Delay
-		case earlier.FiredAt != 0: // An edit has raised rule.For.
+		} else if earlier.FiredAt != 0 { // An edit has raised rule.For.
 			earlier.ResolvedAt = timeMillis
 			episodes[key] = append(episodes[key], *earlier)
 		}

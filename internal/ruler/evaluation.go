@@ -104,7 +104,7 @@ func (e *evaluation) evaluateRule(
 	if rule.Record != "" {
 		samples, err = e.recordSamples(ctx, rule)
 	} else {
-		result.Alerts, err = e.computeAlerts(ctx, rule, previous.Alerts, previous.Query != rule.Expr)
+		result.Alerts, err = e.computeAlerts(ctx, rule, previous.Alerts)
 		samples = buildAlertSamples(result.Alerts, e.getQueryTime().UnixMilli())
 	}
 	if err != nil {
@@ -124,9 +124,7 @@ func (e *evaluation) recordSamples(ctx context.Context, rule *rulefile.Rule) (pr
 		Eval(ctx, e.group.QueryOffset, e.time, runQuery, nil, e.group.Limit)
 }
 
-func (e *evaluation) computeAlerts(
-	ctx context.Context, rule *rulefile.Rule, previous []alert, isEdited bool,
-) ([]alert, error) {
+func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, previous []alert) ([]alert, error) {
 	samples, err := e.runRuleQuery(ctx, rule)
 	if err != nil {
 		return nil, err
@@ -144,14 +142,9 @@ func (e *evaluation) computeAlerts(
 		current.Fingerprints = []uint32{e.ComputeFingerprint(current.Labels)}
 	}
 	previous = continueMaskedAlerts(maskers, continueEditedAlerts(e.editedAlerts, previous, active), active)
-	e.delayAbsenceAlerts(rule, previous, active, isEdited)
 	finder := lateOriginFinder{evaluation: e, rule: rule}
 	alerts := advanceAlerts(rule, previous, active, e.time.UnixMilli(), func(unresolved []*alert) {
-		if err = finder.holdAlerts(ctx, slices.Clone(unresolved)); err == nil {
-			err = e.holdExpiredAlerts(rule, unresolved, isEdited, func(timeMillis int64) (map[string]*alert, error) {
-				return e.expandEarlierAlerts(ctx, rule, previous, timeMillis)
-			})
-		}
+		err = finder.holdAlerts(ctx, unresolved)
 	})
 	e.setDelays(alerts, e.getTime())
 	next := ruleState{Alerts: e.pruneAlerts(alerts, true)}

@@ -22,6 +22,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
+- [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
 - [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
 - [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
@@ -640,7 +641,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A rule that was deleted during a failover never resolved](rule-deleted-in-failover-never-resolves.md)
 - [An edit of a rule resolved its firing alert](rule-edit-resolves-firing-alert.md)
 - [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
-- [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
 - [A `running` fact made a healthy service lag for ever](running-fact-makes-healthy-service-lag.md)
 - [The status called one copy safe, and four of five voters unsafe](safe-status-with-one-copy.md)

@@ -1,6 +1,6 @@
 # Rules evaluated expired ranges as empty
 
-Status: fixed
+Status: open
 
 Known from the documents.
 
@@ -8,10 +8,21 @@ Known from the documents.
 
 **Cause.** The evaluation did not look at the snapshot's `RetainedFrom`.
 
-**Fix.** The evaluation is marked incomplete. An alert whose syntax detects an absence stays pending until its range has passed the times that had expired at its start. When a condition becomes false, its last true
-evaluation is repeated; if that is false now, the alert is held in the same way. Holding every alert was rejected: with a range of 30 days and a retention of 14, each would stay for 16 days. Failing the rule would lose its pages.
+**Fix.** Partial: the evaluation is marked incomplete, in the rules API and in `epochstore_rule_evaluations_total`. Alerts still follow the remaining records. Holding every alert was
+rejected: with a range of 30 days and a retention of 14, each would stay for 16 days. Failing the rule would lose its pages.
 
-**Cost.** One more query when such a condition becomes false. Those alerts can be late by the difference between range and retention. After that wait, a count below a positive limit fires although it lacks the expired part.
-A side of `or` and a divisor do not wait, because an unrelated page would. Recorded series are not followed to their expired inputs.
+**Failed attempt** (a85bfa4e, undone). An alert whose syntax detected an absence stayed pending until its range had passed the expired times. When a condition became false, its last true
+evaluation was repeated, and the alert was held in the same way if that was false too. An independent model tester broke both halves, each with a worse result than this bug:
 
-**Test.** `TestRangeIntoExpiredTimesIsIncomplete`; `TestExpiryNeitherFiresNorResolvesAnAlert`, seen failing.
+- Lost pages, without any fault. `sum by (job) (errors) > 3 * sum by (job) (avg_over_time(errors[30d]))` stayed pending through a spike from 1 to 1,000, because a sum on the lower side of a comparison
+  counted as an absence. So did the same with `quantile_over_time`, `sum by (job) (predict_linear(free_bytes[30d], 3600)) < 0` and `errors > 2 * max_over_time(errors[30d] offset 1m)`.
+- A false alert for the range minus the retention. `sum(sum_over_time(requests[20s])) < 10 * sum(avg_over_time(requests[1d]))` fired while a sender stalled beyond `max_wait`. Its backlog made the
+  repeated evaluation false, which was attributed to expiry.
+
+The syntax does not show whether a series had records in the expired times, so even a delay of `absent_over_time` alone postpones true pages. Not tried: storing the time of the last
+record that each alert's selectors have matched, and holding only if `RetainedFrom` has passed it.
+
+**Cost.** None.
+
+**Test.** `TestExpiryFiresNoAlertOnAnAbsence` has the expected failure, and `TestRangeIntoExpiredTimesIsIncomplete` covers the mark. `TestSpikeFiresAlthoughItsBaselineExceedsTheRetention` and
+`TestBacklogResolvesAnAlertWhoseBaselineExceedsTheRetention` have the counterexamples, and were seen failing with the attempt.

@@ -39,9 +39,6 @@ type Selector struct {
 	Window   time.Duration    // How far before the evaluation time it can read.
 	Log      *syntax.LogQuery // Nil for metrics.
 	Range    time.Duration    // The sum of the ranges and offsets around it.
-	Offset   time.Duration    // The sum of those offsets.
-	// DetectsAbsence means that the result can gain an element because the range lacks records.
-	DetectsAbsence bool
 	// KeptLabels are those for whose value in an element of the result only the selected series with that value matter.
 	KeptLabels OriginLabels
 	Slope      Direction // In which the result changes when the selected values rise.
@@ -92,14 +89,7 @@ func (r *Rule) canSelectValue(values *valueSet) bool {
 // labelCreationPattern matches the operations that give a label another value than the selected series or streams have.
 var labelCreationPattern = regexp.MustCompile(`(?i)label_(replace|join|format)|count_values|histogram_quantiles`)
 
-func parsePromQL(text string, promQL parser.Parser) (Expression, error) {
-	return describePromQL(text, promQL, func(*parser.VectorSelector) string { return "" })
-}
-
-// describePromQL takes from getLogFunction the function of LogQL for which a selector stands, or "".
-func describePromQL(
-	text string, promQL parser.Parser, getLogFunction func(*parser.VectorSelector) string,
-) (result Expression, _ error) {
+func parsePromQL(text string, promQL parser.Parser) (result Expression, _ error) {
 	parsed, err := promQL.ParseExpr(text)
 	if err != nil {
 		return result, err
@@ -116,7 +106,6 @@ func describePromQL(
 				Signal: model.Metrics, Matchers: selector.LabelMatchers, Window: max(now.Sub(time.UnixMilli(startMillis)), 0),
 				Range: max(selector.OriginalOffset+sumRanges(ancestors), 0), KeptLabels: findKeptLabels(node, ancestors),
 				Slope: findSlope(node, ancestors), valueSets: buildValueSets(selector.LabelMatchers),
-				Offset: sumOffsets(selector, ancestors), DetectsAbsence: detectsAbsence(getLogFunction(selector), node, ancestors),
 			})
 		}
 		return nil
@@ -150,12 +139,7 @@ func ParseLogQL(text string, promQL parser.Parser) (Expression, error) {
 
 func describeLogQuery(query *syntax.Query, createsLabels bool, promQL parser.Parser) (Expression, error) {
 	result := Expression{LogQuery: query, CreatesLabels: createsLabels}
-	outer, err := describePromQL(query.PromQL, promQL, func(selector *parser.VectorSelector) string {
-		if aggregation := query.Ranges[selector.Name]; aggregation != nil {
-			return aggregation.Function
-		}
-		return ""
-	})
+	outer, err := parsePromQL(result.LogQuery.PromQL, promQL)
 	for _, selector := range outer.Selectors {
 		name := selector.GetRequiredValue("__name__")
 		aggregation := result.LogQuery.Ranges[name]
@@ -168,7 +152,6 @@ func describeLogQuery(query *syntax.Query, createsLabels bool, promQL parser.Par
 		result.Selectors = append(result.Selectors, Selector{
 			KeptLabels: selector.KeptLabels, Signal: model.Logs, Matchers: aggregation.Log.Matchers, Window: aggregation.Range + aggregation.Offset, Log: &aggregation.Log,
 			Range: aggregation.Range + aggregation.Offset, valueSets: buildValueSets(aggregation.Log.Matchers),
-			Offset: aggregation.Offset, DetectsAbsence: selector.DetectsAbsence,
 		})
 	}
 	return result, err
