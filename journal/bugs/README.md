@@ -16,6 +16,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
+- [One late stream delays the alerts of every service](late-stream-delays-rules-of-other-services.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
