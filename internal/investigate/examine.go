@@ -48,7 +48,7 @@ func (r reader) findSymptoms(
 	timeline *changepoint.Timeline, task servicesTask, rollups *summary.Summary,
 ) *detect.Findings {
 	getMetricTraffic := sync.OnceValue(func() changepoint.Series {
-		return metrics.FindTraffic(timeline, rollups.Service, rollups.HealthMetrics)
+		return metrics.FindTraffic(timeline, rollups)
 	})
 	progress := task.Progress[rollups.Service]
 	metricContext := metrics.Context{

@@ -32,7 +32,7 @@ func (r reader) findFlows(ctx context.Context, task servicesTask) ([][]*detect.F
 	timeline := task.Layout.buildTimeline()
 	return mapRollups(ctx, r, task, summary.Health|summary.Operations, func(rollups *summary.Summary) []*detect.Flow {
 		return detect.FindFlows(detect.Input{Timeline: timeline, Summary: rollups, GetMetricTraffic: func() changepoint.Series {
-			return metrics.FindTraffic(timeline, rollups.Service, rollups.HealthMetrics)
+			return metrics.FindTraffic(timeline, rollups)
 		}}, &reference)
 	})
 }

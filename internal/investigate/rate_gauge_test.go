@@ -1,11 +1,13 @@
 package investigate
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -29,6 +31,60 @@ func TestAGaugeThatIsNamedAsARateShowsALoss(t *testing.T) {
 			checkCauses(t, data.analyzeAt(t, 0, Request{Service: "payments"}), testCase.expected)
 		}
 	}
+}
+
+func TestAGaugeThatIsNamedAsARateNeverOverridesOtherRequestCounts(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		source, gaugeName, expected string
+		laterRate, laterGaugeValue  float64
+	}{
+		{"counter", "requests_per_second", paymentsLoss, 0.1, 500},
+		{"counter", "max_requests_per_second", paymentsLoss, 0.1, 500},
+		{"counter", "requests_per_second", "", 2, 10},
+		{"spans", "requests_per_second", paymentsLoss, 0.3, 500},
+		{"spans", "requests_per_second", "", 2, 10},
+		{"none", "deferred_requests_per_second", "", 2, 10},
+		{"none", "hedged_http_calls_per_sec", "", 2, 5000},
+	} {
+		data, instance := newTelemetry(), testInstance{service: "payments"}
+		data.addHealthyServices(2, -1800)
+		getRate := newStep(-600, 2, testCase.laterRate)
+		switch testCase.source {
+		case "counter":
+			data.addCounter(instance, -1800, blocktest.Row{"name": "http_requests_total"}, func(seconds float64) float64 {
+				return 15 * getRate(seconds)
+			})
+		case "spans":
+			for seconds := range data.generateTimes(-1800, -1, 2) {
+				if 2*data.Float64() < getRate(seconds) {
+					data.addRequest(seconds, data.drawHop("payments", 1, 0))
+				}
+			}
+		}
+		for seconds := -1799.0; seconds < 0; seconds += 15 {
+			value := newStep(-600, 500, testCase.laterGaugeValue)(seconds)
+			data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": testCase.gaugeName, "value": value})
+		}
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
+			checkCauses(t, data.analyzeAt(t, 0, Request{}), testCase.expected)
+		})
+	}
+}
+
+func TestKnownBugOfAQualifiedRateGauge(t *testing.T) {
+	t.Parallel()
+	data, instance := newTelemetry(), testInstance{service: "payments"}
+	data.addCounter(instance, -1800, blocktest.Row{"name": "http_requests_total"}, newStep(-600, 30, 1))
+	checkCauses(t, data.analyzeAt(t, 0, Request{}), paymentsLoss)
+	for seconds := -1799.0; seconds < 0; seconds += 15 {
+		data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "max_rps", "value": 500.0})
+	}
+	var violation error
+	if result := data.analyzeAt(t, 0, Request{}); result.Verdict != report.VerdictCauseFound {
+		violation = fmt.Errorf("verdict=%s, expected the loss in the counter", result.Verdict)
+	}
+	knownbugtest.ExpectFailure(t, "investigation_qualified_rate_gauge", violation)
 }
 
 func TestAPartialLossInACounterIsNotHealthyUnlessItIsOfProbes(t *testing.T) {

@@ -36,7 +36,7 @@ func (r reader) examineBounds(ctx context.Context, task servicesTask) ([]finding
 			}
 		}
 		series := append(bounds.ListSpanSeries(options, rollups),
-			metrics.ListBoundedSeries(timeline, rollups.HealthMetrics)...)
+			metrics.ListBoundedSeries(timeline, rollups)...)
 		result := bounds.Measure(options, append(series, bounds.ListLogSeries(rollups, series)...))
 		var current summary.ActivityCell
 		for cell := timeline.CurrentStart; cell < len(timeline.Cells); cell++ {

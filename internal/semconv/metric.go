@@ -2,6 +2,7 @@ package semconv
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -69,6 +70,8 @@ type Metric struct {
 	IsServer  bool // The name states that it measures the requests that the service handles.
 	IsRequest bool // Each observation or increment is one request or message.
 	IsHost    bool // It describes the machine, not one process.
+	// IsNamedRate marks a gauge that has ClassThroughput only because its name ends like requests_per_second.
+	IsNamedRate bool
 
 	// With ClassResource:
 	Resource ResourceKind
@@ -204,13 +207,24 @@ var (
 	settingWords = strings.Fields("last latest config limit threshold target objective budget enabled min stddev")
 )
 
-// classifyNamedRate treats a gauge whose name ends like requests_per_second as one with the unit "/s".
+// allRequestsWords are the nouns, protocols and directions that restrict a name to no subset of the requests.
+var allRequestsWords = strings.Fields(`request requests req reqs call calls invocations responses transactions queries
+	http https rpc grpc api web server client inbound incoming outbound outgoing upstream
+	all total handled served processed received`)
+
+// classifyNamedRate treats a gauge whose name ends like requests_per_second as one with the unit "/s", if its other
+// words are allRequestsWords. Any other word can select a subset or name a setting, so the meaning is then unknown.
 func (m *Metric) classifyNamedRate(name words) {
 	subject, rate := name.trimSuffix("per_second", "per_sec"), *m
 	rate.Scale, rate.IsTime = 0, false
-	if subject != name && m.Instrument == Gauge && m.Class != ClassResource &&
-		rate.classifyByWords(subject, "/s") == ClassThroughput {
-		m.Class, m.Scale, m.IsTime = ClassThroughput, 0, false
+	if subject == name || m.Instrument != Gauge || m.Class == ClassResource || m.Class == ClassThroughput ||
+		rate.classifyByWords(subject, "/s") != ClassThroughput {
+		return
+	}
+	m.Class, m.Scale, m.IsTime = ClassUnknown, 0, false
+	isQualifier := func(word string) bool { return !slices.Contains(allRequestsWords, word) }
+	if !slices.ContainsFunc(strings.Split(subject.String(), "_"), isQualifier) {
+		m.Class, m.IsNamedRate = ClassThroughput, true
 	}
 }
 

@@ -34,7 +34,7 @@ func TestMetricClasses(t *testing.T) {
 			redis_rdb_last_bgsave_duration_sec redis_commands_duration_seconds_total redis_replication_backlog_bytes
 			redis_repl_backlog_is_active redis_clients_in_timeout_table rpc.client.retries:c node_softnet_backlog_len
 			node_lnstat_search_restart_total node_edac_correctable_errors_total request_bytes_per_second
-			request_limit_per_second frames_per_second`,
+			request_limit_per_second frames_per_second max_requests_per_second cached_http_requests_per_sec`,
 	}) {
 		if actual := describeText(text).Class; actual != expected {
 			t.Errorf("class of %s = %d, expected %d", text, actual, expected)

@@ -14,6 +14,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A first limit that a container already fills is missed](investigation-first-limit.md)
 - [The onset of old, sparse failures is late](investigation-late-onset.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
+- [A gauge such as `max_rps` is taken for the requests](investigation-qualified-rate-gauge.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [One late stream delays the alerts of every service](late-stream-delays-rules-of-other-services.md)
@@ -334,6 +335,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [CPU contention is reported as a service's fault (open)](investigation-machine-contention.md)
 - [A canary was missed above 64 services](investigation-missed-canary-large-fleet.md)
 - [The fall of a named counter was missed, or its release ruled out](investigation-named-counter.md)
+- [A gauge that is named as a rate overrode a counter and spans](investigation-named-rate-overrides-counter.md)
 - [`no_anomaly` while every request failed](investigation-no-anomaly-is-the-default.md)
 - [A backlog was its own baseline, and a late consumer was unavailable](investigation-old-backlog.md)
 - [One restart, 42 minutes ago, was a cause](investigation-old-single-restart.md)
@@ -370,6 +372,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The second wave of an overload was not blamed on the traffic](investigation-second-overload.md)
 - [Bad hosts gave no_anomaly](investigation-several-bad-hosts-no-anomaly.md)
 - [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
+- [The demand of another caller turned a silent exporter into a loss of requests](investigation-silence-confirmed-by-other-demand.md)
 - [A consumer that stopped was inconclusive](investigation-silent-consumer.md)
 - [A pause of a bursty template was a skipped step](investigation-skipped-step-healthy-service.md)
 - [A surge of a slow route hid the slowdown of another](investigation-slow-route-in-surge.md)

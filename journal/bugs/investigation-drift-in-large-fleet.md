@@ -26,6 +26,7 @@ a few slow spans that take over five times as long. In `services_4000/15003`, th
 **Not built.** A threshold from the tail of each fleet's weaker symptoms: by the evidence in the reports, it would remove about one false cause in five.
 Treating every slowdown of spans below the threshold of drift as a gap gave `no_anomaly` for 3.5 times the latency during 3 minutes, and was not kept.
 
-**Test.** `TestFixedBugsOfGeneratedCases` has five seeds, and `TestKnownBugsOfGeneratedCases` one that still fails.
+**Test.** `TestFixedBugsOfGeneratedCases` has four seeds, and `TestKnownBugsOfGeneratedCases` two that still fail. Seed 75 passed only while a
+[named rate overrode spans](investigation-named-rate-overrides-counter.md).
 
 **Cost.** Above 64 services, a true fault that is that weak gives `no_anomaly` with a gap instead of `inconclusive`.

@@ -6,7 +6,7 @@ Status: open
 - **Symptom.** A loss of up to 77% of the requests gave `no_anomaly` if a gauge such as `requests_per_second`, or sparse points, counted them.
 - **Causes.** That gauge had no class without the unit `/s`, and `requests_per_sec` was a latency. The verdict check skipped gauges, and knew only a loss of
   two thirds over a whole window.
-- **Fixed.** Both names are a throughput. The rollups store the class, so it applies from cluster version 6, and the check of old cells rebuilds the services
+- **Fixed.** Both names are a throughput, [unless a counter or spans count the requests](investigation-named-rate-overrides-counter.md). The rollups store the class, so it applies from cluster version 6, and the check of old cells rebuilds the services
   with such a gauge. The verdict check reads gauges, by the sum of their points, which a scale-out does not lower. Without spans, a fall by a third at the end
   of the window is a gap, and `inconclusive` for that service, unless the routes show that it is one of probes.
 - **Result.** In 30 cases of three families of losses (seeds 100 to 109, which informed the fix), the last step took `no_anomaly` from 4 to 1. 20 have the right cause.

@@ -10,7 +10,7 @@ Status: open
 loss downstream. A release was ruled out by its own service's symptoms alone.
 
 **Fix.** Partial: 10 of those 16 are right, none blames the callee, and 3 are `inconclusive`. An onset at any time of a caller's rollout counts as immediate. A
-loss downstream confirms a silence. An unexplained loss keeps the releases of the callers undecided.
+loss downstream confirms a silence [if the callers have stopped their calls](investigation-silence-confirmed-by-other-demand.md). An unexplained loss keeps the releases of the callers undecided.
 
 **Open.** Two give `no_anomaly`: no series of a callee has a clear loss. Only a test of each caller's calls per request would show them, and a new cache gives
 that data too.

@@ -72,6 +72,8 @@ type Findings struct {
 	RetiredFailures model.TimeRange `cbor:"35,keyasint,omitzero"`
 	// HasInternalRequests means that most requests are root spans of the kind INTERNAL.
 	HasInternalRequests bool `cbor:"32,keyasint,omitempty"`
+	// EndedPeers is the result of findEndedPeers.
+	EndedPeers []summary.Peer `cbor:"91,keyasint,omitempty"`
 }
 
 // Input is the rollups of one service on the cells of a Timeline.
@@ -241,6 +243,7 @@ func FindSymptoms(input Input) *Findings {
 		d.examineSpans()
 		d.measureDegradation()
 		d.examineTraffic()
+		d.findings.EndedPeers = findEndedPeers(d.Summary)
 	} else if d.hasRecords(model.Metrics) {
 		d.examineSilence()
 	}

@@ -1,6 +1,7 @@
 package localize
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,23 +43,42 @@ func (s *Scope) ConfirmSilences(callPaths []*CallPath) {
 	}
 }
 
-// ConfirmLostRequests takes the end of the spans of a service for that of its requests if a service downstream, which still
-// sends telemetry, has lost requests since that time.
+// ConfirmLostRequests takes the end of the spans of a service for that of its requests if its callers have stopped calling
+// it, and a service downstream, which still sends telemetry, has lost requests since that time. That loss alone can be
+// the demand of another caller.
 func (s *Scope) ConfirmLostRequests() {
 	symptoms := s.ListSymptoms()
-	var confirmed []*detect.Symptom
-	for _, silence := range symptoms {
-		if silence.IsSilence() && silence.Signal == model.Traces && !silence.CanBeLate &&
-			slices.ContainsFunc(symptoms, func(loss *detect.Symptom) bool {
+	silences := slices.DeleteFunc(slices.Clone(symptoms), func(silence *detect.Symptom) bool {
+		return !silence.IsSilence() || silence.Signal != model.Traces || silence.CanBeLate ||
+			!slices.ContainsFunc(symptoms, func(loss *detect.Symptom) bool {
 				return loss.Kind == detect.Throughput && !loss.IsProvisional && loss.IsOngoing && s.HaveSameOnset(loss, silence) &&
 					loss.Service != silence.Service && slices.Contains(s.Graph.ListDownstream(silence.Service), loss.Service)
-			}) {
-			confirmed = append(confirmed, silence)
+			})
+	})
+	isConfirmed := map[string]bool{}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for _, silence := range silences {
+			callers := s.Graph.ListCallers(silence.Service)
+			canStillCall := func(caller string) bool { return !isConfirmed[caller] && !s.hasEndedCalls(caller, silence.Service) }
+			if silence.IsProvisional && len(callers) > 0 && !slices.ContainsFunc(callers, canStillCall) {
+				silence.IsProvisional, isConfirmed[silence.Service], hasChanged = false, true, true
+			}
 		}
 	}
-	for _, silence := range confirmed {
-		silence.IsProvisional = false
+}
+
+// hasEndedCalls reports whether the spans of caller show that it no longer calls any peer that resolves to callee.
+func (s *Scope) hasEndedCalls(caller, callee string) (hasEnded bool) {
+	findings := cmp.Or(s.Services[caller], &detect.Findings{})
+	for _, peer := range findings.Peers {
+		if s.ResolvePeer(peer) == callee {
+			if hasEnded = slices.Contains(findings.EndedPeers, peer); !hasEnded {
+				break
+			}
+		}
 	}
+	return hasEnded
 }
 
 // ConfirmOutage turns silence into degradation.

@@ -15,8 +15,8 @@ import (
 
 // ListBoundedSeries returns the outcomes, latencies and throughput of the requests that a service handles, its
 // available targets and its backlogs.
-func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) (result []bounds.Series) {
-	d := acquireDetector(timeline, "", series)
+func ListBoundedSeries(timeline *changepoint.Timeline, rollups *summary.Summary) (result []bounds.Series) {
+	d := acquireDetector(timeline, "", rollups.HealthMetrics)
 	defer d.release()
 	for _, f := range d.families {
 		addSeries := func(kind detect.Kind, unit string, samples changepoint.Series) *bounds.Series {
@@ -62,7 +62,7 @@ func ListBoundedSeries(timeline *changepoint.Timeline, series []summary.Metric) 
 			addSeries(detect.Rejections, detect.UnitRatio, d.buildShares(f, semconv.OutcomeRejected)).CanBeHarmless = true
 		}
 		switch {
-		case f != d.trafficFamily:
+		case f != d.trafficFamily, f.isSupersededBySpans(rollups):
 		case f.Instrument == semconv.Gauge && d.getPointInterval(f) > time.Minute: // One point can fill a whole part.
 		case f.Instrument == semconv.Gauge:
 			addSeries(detect.Throughput, detect.UnitPerSecond, d.buildGaugeTotals(f))

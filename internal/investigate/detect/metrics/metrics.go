@@ -120,10 +120,19 @@ func (d *detector) removeRedundantSymptoms() {
 }
 
 // FindTraffic returns the requests per second that the service handles, or nil if no series counts them.
-func FindTraffic(timeline *changepoint.Timeline, service string, series []summary.Metric) changepoint.Series {
-	d := acquireDetector(timeline, service, series)
+func FindTraffic(timeline *changepoint.Timeline, rollups *summary.Summary) changepoint.Series {
+	d := acquireDetector(timeline, rollups.Service, rollups.HealthMetrics)
 	defer d.release()
+	if d.trafficFamily == nil || d.trafficFamily.isSupersededBySpans(rollups) {
+		return nil
+	}
 	return slices.Clone(d.traffic)
+}
+
+// isSupersededBySpans reports whether f is a named rate of a service with request spans. It then only weighs the
+// points of other metrics.
+func (f *family) isSupersededBySpans(rollups *summary.Summary) bool {
+	return f.IsNamedRate && slices.ContainsFunc(rollups.Requests, func(cell summary.SpanCell) bool { return cell.Count > 0 })
 }
 
 // ListPeers returns the sorted, distinct callees that the labels of series name.

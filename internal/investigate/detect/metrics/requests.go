@@ -21,7 +21,8 @@ var dilutedFailureTest = changepoint.Test{
 	BurstFactor: detect.WarmUpFactor,
 }
 
-// selectTraffic returns the family that counts the most requests that the service handles, and its rates.
+// selectTraffic returns the family that counts the most requests that the service handles, and its rates. A named
+// rate is selected only if no other family counts any.
 func (d *detector) selectTraffic() (selectedFamily *family, rates changepoint.Series) {
 	maxCount := 0.0
 	for _, f := range d.families {
@@ -33,7 +34,11 @@ func (d *detector) selectTraffic() (selectedFamily *family, rates changepoint.Se
 		if f.Instrument == semconv.Gauge {
 			count = d.buildRates(f).Sum(changepoint.Interval{End: len(f.cells)}).Sum
 		}
-		if count > maxCount {
+		isBetter := count > maxCount
+		if selectedFamily != nil && selectedFamily.IsNamedRate != f.IsNamedRate {
+			isBetter = count > 0 && !f.IsNamedRate
+		}
+		if isBetter {
 			selectedFamily, maxCount = f, count
 		}
 	}
@@ -55,16 +60,18 @@ func (f *family) countAllEvents() (count float64) {
 
 // findRequestRates returns the rates of the requests, or of the calls to one peer, that the gauge f summarizes. It
 // returns nil if no metric counts them.
-func (d *detector) findRequestRates(f *family) changepoint.Series {
+func (d *detector) findRequestRates(f *family) (rates changepoint.Series) {
 	if !f.IsClient {
 		return d.traffic
 	}
 	for _, other := range d.families {
 		if other.IsClient && other.Class == semconv.ClassThroughput && other.Peer == f.Peer {
-			return d.buildRates(other)
+			if rates = d.buildRates(other); !other.IsNamedRate {
+				break
+			}
 		}
 	}
-	return nil
+	return rates
 }
 
 // countRequests estimates the number of requests in cell, from a result of findRequestRates.
