@@ -36,7 +36,9 @@ func describeRule(rule *rulefile.Rule, promQL parser.Parser) redact.RuleLabels {
 	result, text := redact.RuleLabels{Name: rule.GetName()}, rule.Expr
 	for name, value := range rule.Labels {
 		if rule.Alert != "" && strings.Contains(value, "{{") {
-			result.Derivations = append(result.Derivations, describeTemplate(name, value, redact.AlertTemplate))
+			derivation := describeTemplate(name, value)
+			derivation.IsAlertTemplate = true
+			result.Derivations = append(result.Derivations, derivation)
 		} else {
 			result.FixedLabels = append(result.FixedLabels, name)
 		}
@@ -85,7 +87,7 @@ func appendCallDerivation(derivations []redact.Derivation, call *parser.Call) []
 		}
 		return append(derivations, redact.Derivation{Label: arguments[0], Sources: arguments[2:3]})
 	case "label_join": // The destination, the separator and the sources.
-		return append(derivations, redact.Derivation{Label: arguments[0], Sources: arguments[2:], Kind: redact.Composition})
+		return append(derivations, redact.Derivation{Label: arguments[0], Sources: arguments[2:]})
 	default:
 		return derivations
 	}
@@ -133,8 +135,8 @@ func listKeyPaths(path string) (paths []string) {
 	return paths
 }
 
-func describeTemplate(label, template string, kind redact.DerivationKind) redact.Derivation {
-	result := redact.Derivation{Label: label, Kind: kind, HasUnknownSource: unknownSourceExpression.MatchString(template)}
+func describeTemplate(label, template string) redact.Derivation {
+	result := redact.Derivation{Label: label, HasUnknownSource: unknownSourceExpression.MatchString(template)}
 	for _, word := range keyExpression.FindAllString(template, -1) {
 		result.Sources = append(result.Sources, listKeyPaths(word)...)
 	}
@@ -149,7 +151,7 @@ func addStage(rule *redact.RuleLabels, stage syntax.Stage) {
 		}
 	}
 	addCapture := func(name string) {
-		rule.Derivations = append(rule.Derivations, redact.Derivation{Label: name, Kind: redact.Composition, HasUnknownSource: true})
+		rule.Derivations = append(rule.Derivations, redact.Derivation{Label: name, HasUnknownSource: true})
 	}
 	switch typed := stage.(type) {
 	case *syntax.JSONParser:
@@ -170,7 +172,7 @@ func addStage(rule *redact.RuleLabels, stage syntax.Stage) {
 		for _, assignment := range typed.Assignments {
 			derivation := redact.Derivation{Label: assignment.Name, Sources: []string{assignment.Value}}
 			if !assignment.IsName {
-				derivation = describeTemplate(assignment.Name, assignment.Value, redact.Composition)
+				derivation = describeTemplate(assignment.Name, assignment.Value)
 			}
 			rule.Derivations = append(rule.Derivations, derivation)
 		}

@@ -2,6 +2,7 @@ package derived
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/redact"
@@ -70,11 +72,12 @@ func newRecordingRule(name, expression string) any {
 	return labelMap{"record": name, "expr": expression}
 }
 
+func newLogRule(stages string) []any {
+	return []any{newRecordingRule("r", `sum by (copy) (count_over_time({service_name=~".+"} | `+stages+` [1m]))`)}
+}
+
 func TestLabelThatARuleDerivesLosesTheErasedValue(t *testing.T) {
 	const card, emailLine = "4111111111111111", "user.email=" + erasedAddress
-	newLogRule := func(stages string) []any {
-		return []any{newRecordingRule("r", `sum by (copy) (count_over_time({service_name=~".+"} | `+stages+` [1m]))`)}
-	}
 	newMetricRule := func(expression string) []any { return []any{newRecordingRule("r", expression)} }
 	testCases := []struct {
 		name                        string
@@ -83,7 +86,6 @@ func TestLabelThatARuleDerivesLosesTheErasedValue(t *testing.T) {
 		line, label, value, pattern string // pattern is the masked value, with * for the mask.
 	}{
 		{"label_replace", emailRule, newMetricRule(`label_replace(m, "copy", "$1", "user_email", "(.*)")`), emailLine, "copy", erasedAddress, "*"},
-		{"part", emailRule, newMetricRule(`label_replace(m, "copy", "$1", "user_email", "(.*)@.*")`), emailLine, "copy", "asha.rao", "*"},
 		{"label_join", emailRule, newMetricRule(`label_join(m, "copy", "/", "zone", "user_email")`), emailLine, "copy", "a/" + erasedAddress, "a/*"},
 		{"two rules", emailRule, []any{
 			newRecordingRule("r", `label_replace(first, "copy", "$1", "who", "(.*)")`),
@@ -97,12 +99,9 @@ func TestLabelThatARuleDerivesLosesTheErasedValue(t *testing.T) {
 			"alert": "r", "expr": "m > 1", "labels": labelMap{"copy": "u={{ $labels.user_email | urlquery }}"},
 		}}, emailLine, "copy", "u=asha.rao%40example.com", "u=*"},
 		{"JSON path", emailRule, newLogRule(`json copy="request.user[\"email\"]"`), emailLine, "copy", erasedAddress, "*"},
-		{"nested key", emailRule, newLogRule(`json`), emailLine, "request_user_email", erasedAddress, "*"},
+		{"key of the stream", emailRule, newLogRule(`json`), emailLine, "user_email_extracted", erasedAddress, "*"},
 		{"label_format", emailRule, newLogRule(`logfmt | label_format copy=user_email`), emailLine, "copy", erasedAddress, "*"},
-		{"regexp", emailRule, newLogRule(`regexp "l=(?P<copy>.+)"`), emailLine, "copy", erasedAddress, "*"},
-		{"pattern parser", emailRule, newLogRule(`pattern "<_>=<copy>"`), emailLine, "copy", erasedAddress, "*"},
 		{"card", redact.Rule{Luhn: true}, newLogRule(`logfmt`), "copy=" + card, "copy", card, "*"},
-		{"context", redact.Rule{Pattern: `copy=(?P<value>\w+)`}, newLogRule(`logfmt`), "copy=tkn1", "copy", "tkn1", "*"},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -160,7 +159,8 @@ func TestOnlyRecordedLabelsOfUnknownOriginAreReported(t *testing.T) {
 		{"another value", "deleted", "customer", "ravi@example.com", false},
 		{"deleted rule", "deleted", "customer", "for " + erasedAddress, true},
 		{"changed rule", "kept", "customer", erasedAddress, true},
-		{"expired source", "copied", "copy", "ravi@example.com", true},
+		{"default of a copy", "copied", "copy", "anonymous", false},
+		{"substring of the value", "copied", "copy", "example", false},
 		{"name of a sender", "moved", "instance", erasedAddress, true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -170,6 +170,65 @@ func TestOnlyRecordedLabelsOfUnknownOriginAreReported(t *testing.T) {
 			if counts.Changed > 0 || slices.Equal(names, []string{testCase.label}) != testCase.isReported || len(names) > 1 {
 				t.Errorf("changed_row_count=%d and labels=%v, expected 0 and is_reported=%v", counts.Changed, names, testCase.isReported)
 			}
+		})
+	}
+}
+
+// eraseRecordedLabel returns whether masker changes the label of the series r, and whether it reports that label.
+func eraseRecordedLabel(t *testing.T, masker *redact.Masker, label, value string) (isMasked, isReported bool) {
+	t.Helper()
+	series := labelMap{"__name__": "r", label: value}
+	_, isAlertMasked := masker.MaskLabels(series)
+	rows, counts := masker.MaskBlock(decodeSeries(t, ruleSource, encodeSeries(series)))
+	return isAlertMasked || counts.Changed > 0, slices.Contains(masker.FindLabelMatches(rows).ListUnexplained(), label)
+}
+
+func TestLabelWhoseSourceIsOnlyPossibleIsNeverMasked(t *testing.T) {
+	idRule, contextRule := redact.Rule{Attribute: "id"}, redact.Rule{Pattern: `id=(?P<value>\w+)`}
+	for name, testCase := range map[string]struct {
+		rule  redact.Rule
+		rules []any
+		label string
+	}{
+		"pattern parser":     {idRule, newLogRule(`pattern "<_> <copy>"`), "copy"},
+		"regexp":             {idRule, newLogRule(`regexp " (?P<copy>.+)"`), "copy"},
+		"copy of a capture":  {idRule, newLogRule(`pattern "<_> <first>" | label_format copy=first`), "copy"},
+		"suffix of a key":    {idRule, newLogRule(`json`), "order_id"},
+		"context in a log":   {contextRule, newLogRule(`logfmt`), "copy"},
+		"context in a label": {contextRule, []any{newRecordingRule("r", `label_replace(m, "copy", "$1", "pod", "(.*)-.*")`)}, "copy"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			masker := prepareResultMasker(t, testCase.rule, nil, "id=500 id=admin", testCase.rules...)
+			for value, expected := range map[string]bool{"500": false, "200": false, "admin": true} {
+				if isMasked, isReported := eraseRecordedLabel(t, masker, testCase.label, value); isMasked || isReported != expected {
+					t.Errorf("value=%s has is_masked=%v and is_reported=%v, expected false and %v", value, isMasked, isReported, expected)
+				}
+			}
+		})
+	}
+	masker := prepareResultMasker(t, idRule, nil, "id=admin", newLogRule(`pattern "<_> <copy>"`)...)
+	if isMasked, isReported := eraseRecordedLabel(t, masker, "copy", "/admin/users"); isMasked || isReported {
+		t.Errorf("a path has is_masked=%v and is_reported=%v, expected neither", isMasked, isReported)
+	}
+}
+
+func TestRecordedLabelThatEqualsNoCollectedValueIsMaskedOrReported(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		rules []any
+		value string
+	}{
+		"part":               {[]any{newRecordingRule("r", `label_replace(m, "copy", "$1", "user_email", "(.*)@.*")`)}, "asha.rao"},
+		"part, deleted rule": {[]any{newRecordingRule("other", "m")}, "asha.rao"},
+		"expired source":     {[]any{newRecordingRule("r", `label_replace(m, "copy", "$1", "user_email", "(.*)")`)}, "ravi@example.com"},
+		"longer capture":     {newLogRule(`pattern "<copy>"`), "user:" + erasedAddress},
+	} {
+		t.Run(name, func(t *testing.T) {
+			masker := prepareResultMasker(t, emailRule, nil, "user.email="+erasedAddress, testCase.rules...)
+			var violation error
+			if isMasked, isReported := eraseRecordedLabel(t, masker, "copy", testCase.value); !isMasked && !isReported {
+				violation = fmt.Errorf("value=%s is neither masked nor reported", testCase.value)
+			}
+			knownbugtest.ExpectFailure(t, "recorded_label_keeps_unmatched_copy", violation)
 		})
 	}
 }

@@ -8,22 +8,14 @@ import (
 )
 
 // A rule can move a value to a label that no attribute rule selects, as label_replace does. The results of rules
-// therefore lose the collected values in each label that the tenant's rules derive from a selected one.
-
-// DerivationKind says how much of a label comes from its sources.
-type DerivationKind uint8
-
-// The kinds of Derivation.
-const (
-	Extraction    DerivationKind = iota // The label is a source, or part of one.
-	Composition                         // It can have any other text too.
-	AlertTemplate                       // A Composition of the labels that the alert keeps.
-)
+// therefore lose the collected values in each label that the tenant's rules derive from a selected one. A mask is
+// irreversible, so a label whose source is only possible is kept, and FindLabelMatches can report it.
 
 // Derivation is an operation of a rule that sets Label.
 type Derivation struct {
 	Label string
-	Kind  DerivationKind
+	// IsAlertTemplate is true if Label is composed of the labels that the alert keeps.
+	IsAlertTemplate bool
 	// Sources are labels or keys. With HasUnknownSource, it can be any text of the input.
 	Sources          []string
 	HasUnknownSource bool
@@ -53,8 +45,7 @@ func (r *RuleLabels) readsLogFields() bool {
 
 // labelSource is the selected data from which a label can come.
 type labelSource struct {
-	attributeKey string // Empty if that is not known.
-	isExtraction bool   // From the value of attributeKey.
+	attributeKey string // The selected key that the rule names. Empty if the source is only possible.
 }
 
 // resultSources says which labels of the rules with one name can come from selected data.
@@ -66,7 +57,7 @@ type resultSources struct {
 // add reports whether that has changed s.
 func (s *resultSources) add(label string, source labelSource) (isChanged bool) {
 	known, exists := s.byLabel[label]
-	s.byLabel[label] = labelSource{cmp.Or(known.attributeKey, source.attributeKey), known.isExtraction || source.isExtraction}
+	s.byLabel[label] = labelSource{cmp.Or(known.attributeKey, source.attributeKey)}
 	return !exists || s.byLabel[label] != known
 }
 
@@ -87,7 +78,7 @@ func (m *Masker) WithRuleLabels(rules []RuleLabels) *Masker {
 		provenance.rulesByName[rule.Name] = append(provenance.rulesByName[rule.Name], rule)
 		provenance.readsLogFields = provenance.readsLogFields || rule.readsLogFields()
 		for _, derivation := range rule.Derivations {
-			if derivation.Kind == AlertTemplate {
+			if derivation.IsAlertTemplate {
 				result.templatedLabels = append(result.templatedLabels, derivation.Label)
 			}
 		}
@@ -134,7 +125,6 @@ func (m *Masker) findDerivationSource(sources *resultSources, derivation Derivat
 	for _, name := range derivation.Sources {
 		if source, exists := m.findLabelSource(sources, name); exists {
 			result.attributeKey, isSelected = cmp.Or(result.attributeKey, source.attributeKey), true
-			result.isExtraction = result.isExtraction || source.isExtraction && derivation.Kind == Extraction
 		}
 	}
 	return result, isSelected
@@ -147,15 +137,18 @@ func (m *Masker) hasContextPattern() bool {
 
 func (m *Masker) findLabelSource(sources *resultSources, name string) (_ labelSource, exists bool) {
 	if m.isSelectedLabel([]byte(name)) {
-		return labelSource{name, true}, true
+		return labelSource{name}, true
 	}
 	if source, exists := sources.byLabel[name]; exists || !sources.flattensKeys {
 		return source, exists
 	}
-	// LogQL appends the suffix to a key that the stream has too.
-	for path, hasPath := strings.TrimSuffix(name, "_extracted"), true; hasPath; _, path, hasPath = strings.Cut(path, "_") {
-		if m.MatchesKey(path) {
-			return labelSource{attributeKey: path}, true
+	key := strings.TrimSuffix(name, "_extracted") // LogQL appends the suffix to a key that the stream has too.
+	if m.MatchesKey(key) {
+		return labelSource{key}, true
+	}
+	for path, hasPath := key, true; hasPath; _, path, hasPath = strings.Cut(path, "_") {
+		if m.MatchesKey(path) { // order_id can be the key id of the object order, or another key.
+			return labelSource{}, true
 		}
 	}
 	return labelSource{}, m.hasContextPattern()
@@ -199,24 +192,14 @@ func (m *Masker) maskDerivedLabels(seriesLabels map[string]string) {
 	}
 	rules := m.listRulesOf(seriesLabels)
 	for name, value := range seriesLabels {
-		source, exists := m.findResultLabelSource(rules, name)
-		if !exists {
+		source, _ := m.findResultLabelSource(rules, name)
+		if source.attributeKey == "" {
 			continue
 		}
-		masker := m.forCollectedValues()
-		if masker.isProse, masker.isUntruncated = true, true; source.attributeKey != "" {
-			masker.quotedValues = m.collectedValues
-		}
+		masker := &Masker{key: m.key, quotedValues: m.collectedValues, isProse: true, isUntruncated: true}
 		if m.tenantRules.MatchesKey(source.attributeKey) {
 			masker.key = m.tenantRules.key
 		}
-		if seriesLabels[name] = masker.MaskIdentifier(value); source.isExtraction && isQuotable(seriesLabels[name]) &&
-			m.collectedValues.hasSubstring(foldText(value)) {
-			seriesLabels[name] = string(masker.appendMask(nil, []byte(value), true))
-		}
+		seriesLabels[name] = masker.MaskIdentifier(value)
 	}
-}
-
-func (s valueSet) hasSubstring(text string) bool {
-	return slices.ContainsFunc(s, func(value string) bool { return strings.Contains(value, text) })
 }

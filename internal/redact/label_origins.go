@@ -19,7 +19,7 @@ const MaxLabelNameCount = 256
 type LabelMatches struct {
 	Explained []string `cbor:",omitempty"` // A sender or a current rule has set them from data that is not selected.
 	Recorded  []string `cbor:",omitempty"` // The series of rules have them.
-	Derived   []string `cbor:",omitempty"` // A rule has derived them from selected data, and they could not be masked.
+	Derived   []string `cbor:",omitempty"` // A rule can have derived them from selected data, and they are not masked.
 }
 
 // Union does not change the slices of l. Beyond the limit, Recorded continues in Derived, so that no match is lost.
@@ -46,6 +46,7 @@ func (l LabelMatches) ListUnexplained() []string {
 func (m *Masker) FindLabelMatches(points *block.Block) (matches LabelMatches) {
 	origins, series := points.FindColumn(block.ColumnOrigin, block.Bytes), points.FindColumn(block.ColumnSeries, block.Bytes)
 	searcher := labelSearcher{Masker: m, valueMasker: m.forCollectedValues(), matches: &matches, hasValueByText: map[string]bool{}}
+	searcher.valueMasker.quotedValues = slices.DeleteFunc(slices.Clone(m.quotedValues), isShortNumber)
 	searcher.valueMasker.findsCards, searcher.valueMasker.patterns = m.findsCards, m.patterns
 	searcher.valueMasker.isProse, searcher.valueMasker.isUntruncated = true, true
 	isSelected, isVisited := m.scope.selectRows(points), map[[2]uint32]bool{}
@@ -100,7 +101,7 @@ func readOriginLabels(origin []byte) map[string]string {
 // labelSearcher is the state of one FindLabelMatches call.
 type labelSearcher struct {
 	*Masker
-	valueMasker    *Masker // It finds the collected values and all matches of patterns.
+	valueMasker    *Masker // It finds the collected values other than short numbers, and all matches of patterns.
 	matches        *LabelMatches
 	hasValueByText map[string]bool
 }
@@ -139,10 +140,11 @@ func (s labelSearcher) searchSentLabels(seriesLabels map[string]string) {
 func (s labelSearcher) searchResult(seriesLabels map[string]string) {
 	rules := s.listRulesOf(seriesLabels)
 	for name, value := range seriesLabels {
-		_, isDerived := s.findResultLabelSource(rules, name)
+		source, canBeDerived := s.findResultLabelSource(rules, name)
+		_, isCollected := slices.BinarySearch(s.valueMasker.quotedValues, foldText(value))
 		switch {
 		case isStructuralLabel(name):
-		case isDerived && (s.appendQuotedRanges(nil, []byte(value)) != nil || s.lacksSourceOf(rules, name, value)):
+		case canBeDerived && isCollected, source.attributeKey != "" && s.appendQuotedRanges(nil, []byte(value)) != nil:
 			s.addName(&s.matches.Derived, name)
 		case !s.hasValue(value):
 		case slices.ContainsFunc(rules, func(rule RuleLabels) bool { return rule.setsLabel(name) }):
@@ -151,17 +153,6 @@ func (s labelSearcher) searchResult(seriesLabels map[string]string) {
 			s.addName(&s.matches.Recorded, name)
 		}
 	}
-}
-
-// lacksSourceOf reports whether one of rules extracts the label name from a key of which all values are selected,
-// although no row has had value. Those rows can have expired.
-func (s labelSearcher) lacksSourceOf(rules []RuleLabels, name, value string) bool {
-	return s.scope.isUnlimitedResult && isQuotable(value) && slices.ContainsFunc(rules, func(rule RuleLabels) bool {
-		return slices.ContainsFunc(rule.Derivations, func(derivation Derivation) bool {
-			source, _ := s.findDerivationSource(s.provenance.sourcesByRule[rule.Name], derivation)
-			return derivation.Label == name && source.isExtraction
-		})
-	})
 }
 
 // setsLabel reports whether r takes the label name from elsewhere than a series with that label.

@@ -126,7 +126,7 @@ func TestResultsOfRulesLoseOnlyTheValuesOfTheScope(t *testing.T) {
 func TestTemplatedLabelOfAnAlertGetsTheMaskOfItsSource(t *testing.T) {
 	masker := compileRules(t, redact.Rule{Attribute: "app"}).WithRuleLabels([]redact.RuleLabels{{
 		Name: "A", Derivations: []redact.Derivation{
-			{Label: "owner", Kind: redact.AlertTemplate}, {Label: "team", Kind: redact.AlertTemplate},
+			{Label: "owner", IsAlertTemplate: true}, {Label: "team", IsAlertTemplate: true},
 		},
 	}})
 	alert := map[string]string{

@@ -21,11 +21,10 @@ type Scope struct {
 	// ResultTimes is those of the rows that rules have computed from the scope. See ForRuleRows.
 	ResultTimes model.TimeRange
 
-	receiveTime int64 // Of a log record without a time.
-	isResult    bool  // See ForResult.
-	isRuleRows  bool  // See ForRuleRows.
-	// isRuleOutput is true if every series is from a rule, and isUnlimitedResult if that of ForRuleRows has had no limit.
-	isRuleOutput, isUnlimitedResult bool
+	receiveTime  int64 // Of a log record without a time.
+	isResult     bool  // See ForResult.
+	isRuleRows   bool  // See ForRuleRows.
+	isRuleOutput bool  // Every series is from a rule.
 }
 
 // WithScope returns a Masker with the rules of m for the records in scope.
@@ -67,7 +66,7 @@ func (m *Masker) ForRuleRows() *Masker {
 	}
 	return m.WithScope(Scope{
 		Signals: []model.Signal{model.Metrics}, Services: m.scope.Services, Times: m.scope.ResultTimes,
-		HasAllValues: true, isResult: true, isRuleRows: true, isRuleOutput: true, isUnlimitedResult: !m.scope.isLimited(),
+		HasAllValues: true, isResult: true, isRuleRows: true, isRuleOutput: true,
 	})
 }
 

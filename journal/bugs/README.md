@@ -21,6 +21,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
+- [A recorded label keeps a copy that matches no collected value](recorded-label-keeps-unmatched-copy.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
@@ -194,6 +195,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`declare-lost` retired a running node with the last copies](declare-lost-accepts-running-node.md)
 - [A node that was declared lost deleted the only copy of batches](declared-lost-node-deletes-only-copy.md)
 - [One coverage read took twice a node's memory](declared-services-exhaust-memory.md)
+- [The default of a copied label made an erasure incomplete](default-label-makes-erasure-incomplete.md)
 - [A delayed verification stopped the original of a copied cluster](delayed-verification-stops-original.md)
 - [A deleted or corrupt backup was not written again](deleted-backup-not-rewritten.md)
 - [A deleted pod never ended in a large scrape of kube-state-metrics](deleted-pod-in-large-scrape-never-ends.md)
@@ -224,6 +226,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An equal row of another batch stood for a lost row](equal-row-stands-for-lost-row.md)
 - [A limited erasure masked arriving records outside its scope](erasure-masks-records-outside-its-scope.md)
 - [An erasure masked unrelated incidents and numbers](erasure-masks-unrelated-incident.md)
+- [An erasure masked unrelated labels of recorded series](erasure-masks-unrelated-recorded-labels.md)
 - [An erasure missed quotes of values that rows had only in text](erasure-misses-value-without-key.md)
 - [An erasure of a time range inflated a counter](erasure-of-time-range-inflates-counter.md)
 - [Errors did not name the wait for a voter](errors-hide-the-awaited-voter.md)

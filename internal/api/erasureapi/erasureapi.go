@@ -200,7 +200,7 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 	}
 	if names := entry.LabelMatches.ListUnexplained(); len(names) > 0 && entry.Phase > catalog.ErasingRows {
 		result.Remaining = append(result.Remaining, fmt.Sprintf("the series that rules have recorded can have a copy of "+
-			"a selected value in labels=%v, whose source is unknown or has expired; check those, and erase them by "+
+			"a selected value in labels=%v, whose source is not certain; check those, and erase them by "+
 			"value or by attribute", names))
 	}
 	if entry.HasOmittedValues {
