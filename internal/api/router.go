@@ -233,7 +233,11 @@ func (r *Router) authorize(request *http.Request, secret string, scope auth.Scop
 	if scope == ScopePublic {
 		return auth.Principal{}, nil
 	}
-	return r.Authenticate(request.Context(), secret, request.Header.Get("X-Scope-Orgid"), scope)
+	principal, err := r.Authenticate(request.Context(), secret, request.Header.Get("X-Scope-Orgid"), scope)
+	if err == nil && principal.Kind == auth.KindUser {
+		err = r.options.Users.ConfirmToken(request.Context(), secret, scope)
+	}
+	return principal, err
 }
 
 func (r *Router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -64,6 +64,8 @@ type Users struct {
 type Revocations interface {
 	RevokeToken(ctx context.Context, user openid.User) error
 	IsTokenRevoked(user openid.User) bool
+	// WaitForRevocations returns nil once IsTokenRevoked knows every RevokeToken that has succeeded before the call.
+	WaitForRevocations(ctx context.Context) error
 }
 
 // Verify is that of the provider, and also refuses a revoked token.
@@ -73,6 +75,26 @@ func (u *Users) Verify(ctx context.Context, token string) (openid.User, error) {
 		err = model.Errorf(model.CodeUnauthenticated, "the token was revoked by a sign-out; sign in again")
 	}
 	return user, err
+}
+
+// ConfirmToken repeats Verify once this node has all revocations, which it can lack after a start or a partition.
+// Only ScopeRead fails without the catalog: an operator must be able to recover that, and ingest continues meanwhile.
+func (u *Users) ConfirmToken(ctx context.Context, token string, scope Scope) error {
+	if u.Revocations == nil {
+		return nil
+	}
+	waitContext := ctx
+	if scope != ScopeRead {
+		const timeout = 2 * time.Second
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	if err := u.Revocations.WaitForRevocations(waitContext); err != nil && scope == ScopeRead {
+		return fmt.Errorf("this node cannot check whether the token is revoked: %w", err)
+	}
+	_, err := u.Verify(ctx, token)
+	return err
 }
 
 // RevokeToken makes all nodes refuse the token for which Verify has returned user. One without a grant has no use.

@@ -14,3 +14,6 @@ func (c *catalogAccess) RevokeToken(ctx context.Context, token catalog.RevokedTo
 	}
 	return c.waitForLeaseHolders(ctx, result.Index)
 }
+
+// WaitForRevokedTokens returns once State has every token for which RevokeToken has returned nil on any node.
+func (c *catalogAccess) WaitForRevokedTokens(ctx context.Context) error { return c.confirmState(ctx) }

@@ -61,6 +61,10 @@ func (r tokenRevocations) IsTokenRevoked(user openid.User) bool {
 	return r.node.control.State().IsTokenRevoked(user.TokenDigest)
 }
 
+func (r tokenRevocations) WaitForRevocations(ctx context.Context) error {
+	return r.node.control.WaitForRevokedTokens(ctx)
+}
+
 // run follows the files and the identity provider until ctx ends, so that an idle node misses no version.
 func (c *credentials) run(ctx context.Context) {
 	var tasks sync.WaitGroup

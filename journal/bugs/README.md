@@ -65,6 +65,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
+- [A revoked token can administer and ingest without the catalog](revoked-token-works-without-catalog.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
 - [Slow clocks at `admin init` admit records past retention (open)](slow-clocks-at-creation-admit-old-records.md)
@@ -691,6 +692,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One stalled disk blocked the flushes of all nodes](stalled-disk-blocks-all-flushes.md)
 - [A live host's stalled logs counted as a scale-down](stalled-logs-count-as-scale-down.md)
 - [A stalled merge could write values after an erasure](stalled-merge-writes-unmasked.md)
+- [A starting node accepted a revoked token](starting-node-accepts-revoked-token.md)
 - [The status was safe one failure before all reads stopped](status-ignores-catalog-quorum.md)
 - [The status ignored expired parts that a pin reads](status-ignores-pinned-parts.md)
 - [The status named only one of two awaited nodes](status-names-one-awaited-node.md)
