@@ -21,12 +21,29 @@ const (
 type Absence struct {
 	FirstEpoch model.EpochNumber `cbor:",omitempty"` // Zero if the part has never been absent.
 	EndEpoch   model.EpochNumber `cbor:",omitempty"` // Exclusive. Zero until the object returns.
-	// IsFinal means that a resend can have stored rows of the part again, so that it must not return.
+	// IsFinal means that a resend can have stored rows of the part again, so that it returns only with AcceptsDuplicates.
 	IsFinal bool `cbor:",omitempty"`
+	// EarlierRanges are the previous absences that had a readable epoch when this one began. An update replaces the slice.
+	EarlierRanges []epochRange `cbor:",omitempty"`
 }
 
+// epochRange excludes EndEpoch.
+type epochRange struct{ FirstEpoch, EndEpoch model.EpochNumber }
+
 func (a Absence) includes(epoch model.EpochNumber) bool {
-	return a.FirstEpoch != 0 && a.FirstEpoch <= epoch && (a.EndEpoch == 0 || epoch < a.EndEpoch)
+	return a.FirstEpoch != 0 && a.FirstEpoch <= epoch && (a.EndEpoch == 0 || epoch < a.EndEpoch) ||
+		slices.ContainsFunc(a.EarlierRanges, func(r epochRange) bool { return r.FirstEpoch <= epoch && epoch < r.EndEpoch })
+}
+
+// beginAbsence returns an Absence from the next epoch on. The readable epochs of previous, which has ended, keep their rows.
+func (c *contents) beginAbsence(previous Absence) Absence {
+	absence := Absence{FirstEpoch: c.getNextEpochNumber()}
+	for _, epochs := range append(slices.Clip(previous.EarlierRanges), epochRange{previous.FirstEpoch, previous.EndEpoch}) {
+		if len(c.epochs) > 0 && epochs.EndEpoch > c.epochs[0].Number {
+			absence.EarlierRanges = append(absence.EarlierRanges, epochs)
+		}
+	}
+	return absence
 }
 
 // precedes reports whether neither epoch nor a later one omits the part.
@@ -43,8 +60,9 @@ type AbsenceCommand struct {
 	IsFinal bool           `cbor:",omitempty"` // Of Lost.
 	// Unarchive, if set, lists the parts of Lost. Its parts first replace their manifest file.
 	Unarchive *ArchiveCommand `cbor:",omitempty"`
-	// Returned have their objects again. Those with Absence.IsFinal stay absent.
-	Returned []model.PartID `cbor:",omitempty"`
+	// Returned have their objects again. Those with Absence.IsFinal stay absent, unless AcceptsDuplicates is set.
+	Returned          []model.PartID `cbor:",omitempty"`
+	AcceptsDuplicates bool           `cbor:",omitempty"`
 }
 
 func (c *contents) updateAbsences(command *AbsenceCommand) error {
@@ -59,7 +77,7 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 				times := model.TimeRange{Start: segment.Times.Start - lossMergeDistance, End: segment.Times.End}
 				losses = append(losses, Loss{Tenant: segment.Tenant, Times: times})
 			}
-			part.Absence = Absence{FirstEpoch: c.getNextEpochNumber()}
+			part.Absence = c.beginAbsence(part.Absence)
 			c.recordAbsenceChange(&part)
 		}
 		part.Absence.IsFinal = part.Absence.IsFinal || command.IsFinal
@@ -72,9 +90,9 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 		c.addLosses(losses...)
 	}
 	for _, id := range command.Returned {
-		if part := c.parts.get(id); part != nil && part.IsAbsent() && !part.Absence.IsFinal {
+		if part := c.parts.get(id); part != nil && part.IsAbsent() && (!part.Absence.IsFinal || command.AcceptsDuplicates) {
 			updatedPart := *part
-			updatedPart.Absence.EndEpoch = c.getNextEpochNumber()
+			updatedPart.Absence.EndEpoch, updatedPart.Absence.IsFinal = c.getNextEpochNumber(), false
 			c.parts.replace(&updatedPart)
 			c.recordAbsenceChange(part)
 		}
@@ -116,11 +134,8 @@ func (c *contents) resolveLostParts(command *AbsenceCommand) (parts []Part, err 
 		return nil, err
 	}
 	for _, part := range parts {
-		// A part has one Absence, so a readable epoch of the previous one would get other rows.
-		isReadable := len(c.epochs) > 0 && !part.Absence.precedes(c.epochs[0].Number)
-		if !part.IsAbsent() && (isReadable || part.GetTier() != model.Cold || len(part.Segments) == 0) {
-			return nil, model.Errorf(model.CodeConflict, "part=%d has files, no rows, or a readable absence=%+v",
-				part.ID, part.Absence)
+		if !part.IsAbsent() && (part.GetTier() != model.Cold || len(part.Segments) == 0) {
+			return nil, model.Errorf(model.CodeConflict, "part=%d has files or no rows", part.ID)
 		}
 	}
 	if command.Unarchive == nil {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -59,14 +60,44 @@ func TestAbsenceChangesNoSealedEpoch(t *testing.T) {
 		t.Errorf("losses=%+v, expected one of the part from epoch=%d", f.state.Losses, epochs[1].Number)
 	}
 
-	// Each of these would change the rows of the epoch that omits the part.
+	// Both of these would change the rows of the epoch that omits the part.
 	if f.state.IsMergeable(f.state.GetPart(part.ID)) {
 		t.Error("the part is mergeable")
 	}
-	f.expectError(Command{Absence: &AbsenceCommand{Lost: ids}}, model.CodeConflict)
 	f.expectError(Command{Rewrite: &RewriteCommand{
 		Inputs: ids, Outputs: []Part{f.reservePart(1, model.Cold)}, Horizon: epochs[0].Number,
 	}}, model.CodeConflict)
+}
+
+func TestRepeatedAbsencesChangeNoSealedEpoch(t *testing.T) {
+	f := newFixture(t)
+	ids, epochs := []model.PartID{f.addColdPart().ID}, []*Epoch{f.pin(time.Hour).Epoch}
+	for _, command := range []AbsenceCommand{
+		{Lost: ids}, {Returned: ids}, {Lost: ids, IsFinal: true}, {Returned: ids}, {Returned: ids, AcceptsDuplicates: true},
+		{Lost: ids}, {Returned: ids},
+	} {
+		f.mustApply(Command{Absence: &command})
+		f.seal(time.Second)
+		epochs = append(epochs, f.pin(time.Hour).Epoch)
+	}
+	f.seal(2 * RecentEpochLifetime)
+	for index, expectedCount := range []int64{1, 0, 1, 0, 0, 1, 0, 1} {
+		if count := f.countPlannedRows(epochs[index]); count != expectedCount {
+			t.Errorf("epoch_index=%d has row_count=%d, expected %d", index, count, expectedCount)
+		}
+	}
+	expected, unpacked := f.state.GetPart(ids[0]), Absence{}
+	err := unpackParts(packPartList([]Part{*expected}), checkpointVersion, func(part *Part) { unpacked = part.Absence })
+	if err != nil || !reflect.DeepEqual(unpacked, expected.Absence) {
+		t.Errorf("unpacked absence=%+v error=%v, expected %+v", unpacked, err, expected.Absence)
+	}
+
+	f.seal(2 * time.Hour)
+	f.seal(2 * RecentEpochLifetime)
+	f.mustApply(Command{Absence: &AbsenceCommand{Lost: ids}})
+	if ranges := f.state.GetPart(ids[0]).Absence.EarlierRanges; len(ranges) != 0 {
+		t.Errorf("earlier_ranges=%v after the expiry of all pins, expected none", ranges)
+	}
 }
 
 func TestFinalAbsenceOutlastsAReturnAndAnImport(t *testing.T) {

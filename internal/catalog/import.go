@@ -127,7 +127,7 @@ func (c *contents) importPart(part *Part) {
 		part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch}, false
 		part.Log.After, part.Log.Through = 0, 0
 		if part.IsAbsent() {
-			part.Absence.FirstEpoch = part.BeginEpoch
+			part.Absence = Absence{FirstEpoch: part.BeginEpoch, IsFinal: part.Absence.IsFinal}
 		} else {
 			part.Absence = Absence{}
 		}

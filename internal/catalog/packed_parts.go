@@ -81,7 +81,7 @@ func appendPart(buffer []byte, part *Part) []byte {
 
 const hasCommitEpochsFlag, isMergedFlag, hasFirstCommitEpochFlag, hasShardCountFlag = 1, 2, 4, 8
 
-const hasAbsenceFlag, isFinalAbsenceFlag = 16, 32
+const hasAbsenceFlag, isFinalAbsenceFlag, hasEarlierAbsencesFlag = 16, 32, 64
 
 func appendVisibility(buffer []byte, part *Part) []byte {
 	var flags uint64
@@ -97,11 +97,14 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 	if part.ShardCount != 0 {
 		flags |= hasShardCountFlag
 	}
-	if part.Absence != (Absence{}) {
+	if part.Absence.FirstEpoch != 0 || part.Absence.EndEpoch != 0 || part.Absence.IsFinal {
 		flags |= hasAbsenceFlag
 	}
 	if part.Absence.IsFinal {
 		flags |= isFinalAbsenceFlag
+	}
+	if len(part.Absence.EarlierRanges) > 0 {
+		flags |= hasEarlierAbsencesFlag
 	}
 	buffer = wire.AppendUvarints(buffer, flags, uint64(part.BeginEpoch-part.AllRowsEpoch),
 		uint64(part.AllRowsEpoch-part.FirstRowEpoch))
@@ -111,8 +114,14 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 	if part.ShardCount != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(part.ShardCount))
 	}
-	if part.Absence != (Absence{}) {
+	if flags&hasAbsenceFlag != 0 {
 		buffer = wire.AppendUvarints(buffer, uint64(part.Absence.FirstEpoch), uint64(part.Absence.EndEpoch))
+	}
+	if ranges := part.Absence.EarlierRanges; len(ranges) > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(len(ranges)))
+		for _, epochs := range ranges {
+			buffer = wire.AppendUvarints(buffer, uint64(epochs.FirstEpoch), uint64(epochs.EndEpoch))
+		}
 	}
 	return buffer
 }
@@ -132,6 +141,12 @@ func readVisibility(reader *wire.Reader, part *Part) {
 		part.Absence = Absence{
 			FirstEpoch: model.EpochNumber(reader.ReadUvarint()), EndEpoch: model.EpochNumber(reader.ReadUvarint()),
 			IsFinal: flags&isFinalAbsenceFlag != 0,
+		}
+	}
+	if flags&hasEarlierAbsencesFlag != 0 {
+		for range reader.ReadCount() {
+			part.Absence.EarlierRanges = append(part.Absence.EarlierRanges,
+				epochRange{model.EpochNumber(reader.ReadUvarint()), model.EpochNumber(reader.ReadUvarint())})
 		}
 	}
 }

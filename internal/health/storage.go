@@ -29,6 +29,9 @@ type StorageFailures struct {
 	LacksObjects bool `cbor:"30,keyasint,omitempty"`
 	// IsRestoringObjects means that the node has found objects missing, and has not yet found all those of its files.
 	IsRestoringObjects bool `cbor:"31,keyasint,omitempty"`
+	// OmittedObjects are the keys of existing objects that new snapshots omit until AcceptDuplicatesKey is created.
+	OmittedObjects      []string `cbor:"32,keyasint,omitempty"`
+	AcceptDuplicatesKey string   `cbor:"33,keyasint,omitempty"`
 	// AwaitsRestore and LacksRestorePoint are those of the node's catalog. The latter is false without a bucket.
 	AwaitsRestore     bool `cbor:"20,keyasint,omitempty"`
 	LacksRestorePoint bool `cbor:"21,keyasint,omitempty"`
@@ -87,6 +90,10 @@ func (a *assessment) assessStorage(inputs Inputs) {
 		if failures.Backup != "" {
 			backupFailures = append(backupFailures, node.Name+": "+strings.TrimSuffix(failures.Backup, "."))
 		}
+		a.addProblem(client.SeverityCritical, "object_omitted", failures.OmittedObjects,
+			"Objects that have returned after a resend, and whose records new snapshots omit: %s.",
+			"Unless all their records were resent, create the empty object "+failures.AcceptDuplicatesKey+
+				", and delete it once this problem has ended. The resent records then exist twice.", &a.Readable)
 		if failures.IsRestoringObjects {
 			restoringNodes = append(restoringNodes, node.Name)
 		}

@@ -38,6 +38,7 @@ func TestDamagedCopiesAndObjectsDoNotCount(t *testing.T) {
 		{StorageFailures{DamagedCopies: []model.CopyID{1}}, false, true, []string{"part_under_replicated", "copy_damaged"}},
 		{StorageFailures{DamagedCopies: []model.CopyID{1, 2}}, false, false, []string{"part_unreachable", "copy_damaged"}},
 		{StorageFailures{DamagedObjects: []string{"key"}}, false, false, []string{"object_damaged"}},
+		{StorageFailures{OmittedObjects: []string{"key"}}, true, false, []string{"object_omitted"}},
 		{StorageFailures{UnverifiedBytes: 1}, true, true, []string{"copy_unverified"}},
 		{StorageFailures{ObjectScrubDelay: time.Hour}, true, true, []string{"object_scrub_late"}},
 		{StorageFailures{HasOtherRetention: true}, true, true, []string{"retention_differs"}},

@@ -82,7 +82,7 @@ type attemptRows struct {
 func (m *Manager) addStoredRows(
 	ctx context.Context, c *rowComparison, batch *Batch, earlier earlierAttempt, query tier.RowQuery,
 ) error {
-	query.IsRestored = earlier.evidence == hasRestoredTime
+	query.IsRestored, query.CanBeNew = earlier.evidence == hasRestoredTime, earlier.evidence >= hasLostIndex
 	if query.IsRestored && !batch.canIdentifyRows(earlier.evidence, listRowIndexes(c.rowCount)) {
 		return nil
 	}
@@ -110,8 +110,8 @@ func (m *Manager) addStoredRows(
 			unknownCount += len(result.skippedRows)
 		}
 	}
-	switch canBeNew := earlier.evidence >= hasLostIndex; {
-	case !canBeNew:
+	switch {
+	case !query.CanBeNew:
 		// The equal rows can be those of another batch, whose part has survived.
 		if result.foundCount > 0 && m.canHaveLostParts(batch) && !result.identifiesBatch(batch, earlier.evidence) {
 			unknownCount = len(result.rows)

@@ -84,13 +84,7 @@ func (s *Store) commitAbsences(ctx context.Context, lost lostParts, isFinal bool
 		chunkSize = len(lost.unarchive.Inputs)
 	}
 	for chunk := range slices.Chunk(parts, chunkSize) {
-		exists := make([]bool, len(chunk))
-		if s.Bucket.Client != nil {
-			err = admission.ForEach(ctx, len(chunk), absenceLookupConcurrency, func(ctx context.Context, index int) (err error) {
-				exists[index], err = s.Bucket.CheckObject(ctx, chunk[index])
-				return err
-			})
-		}
+		exists, err := s.checkObjects(ctx, chunk)
 		command := catalog.AbsenceCommand{IsFinal: isFinal, Unarchive: lost.unarchive}
 		for index, entry := range chunk {
 			hasReturned = hasReturned || exists[index]
@@ -110,13 +104,38 @@ func (s *Store) commitAbsences(ctx context.Context, lost lostParts, isFinal bool
 	return hasReturned, nil
 }
 
-// finalizeAbsences must precede the storing of missingRows. It keeps the lost parts that can have them from returning.
-func (s *Store) finalizeAbsences(ctx context.Context, lost lostParts, missingRows []catalog.Selector) error {
+// checkObjects reports for each of parts whether its object exists. A node without a bucket finds none.
+func (s *Store) checkObjects(ctx context.Context, parts []*catalog.Part) (exists []bool, err error) {
+	exists = make([]bool, len(parts))
+	if s.Bucket.Client != nil {
+		err = admission.ForEach(ctx, len(parts), absenceLookupConcurrency, func(ctx context.Context, index int) (err error) {
+			exists[index], err = s.Bucket.CheckObject(ctx, parts[index])
+			return err
+		})
+	}
+	return exists, err
+}
+
+// ListOmittedParts returns the parts with a final absence whose objects exist.
+func (s *Store) ListOmittedParts(ctx context.Context) (omittedParts []*catalog.Part, _ error) {
+	parts := s.Catalog.State().ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.Absence.IsFinal })
+	exists, err := s.checkObjects(ctx, parts)
+	for index, entry := range parts {
+		if exists[index] {
+			omittedParts = append(omittedParts, entry)
+		}
+	}
+	return omittedParts, err
+}
+
+// finalizeAbsences must precede the storing of missingRows. It keeps the lost parts that can have them from returning,
+// unless the rows canBeNew.
+func (s *Store) finalizeAbsences(ctx context.Context, lost lostParts, missingRows []catalog.Selector, canBeNew bool) error {
 	if s.Catalog.State().GetClusterVersion() < model.Version060 {
 		return nil
 	}
 	lost.parts = slices.DeleteFunc(lost.parts, func(entry *catalog.Part) bool { return !canHaveRows(entry, missingRows) })
-	hasReturned, err := s.commitAbsences(ctx, lost, true)
+	hasReturned, err := s.commitAbsences(ctx, lost, !canBeNew)
 	if err == nil && hasReturned {
 		return model.Errorf(model.CodeUnavailable, "an earlier attempt can be in an object that has just returned")
 	}

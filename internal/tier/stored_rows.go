@@ -80,6 +80,8 @@ type RowQuery struct {
 	LastEpoch model.EpochNumber
 	// IsRestored selects the parts of restored backups, and also compares versionedColumns.
 	IsRestored bool
+	// CanBeNew means that nothing proves an earlier attempt of the rows, so that they make no catalog.Absence final.
+	CanBeNew bool
 	// AcceptsPartialGroups also returns the rows of a group that is not stored whole. See rowGroup.
 	AcceptsPartialGroups bool
 	// ChecksOnlyDamage returns all rows unless a part that can have them is known to be damaged or lost. A row that

@@ -63,7 +63,7 @@ func (s *Store) lookUpSearchedObject(ctx context.Context, entry *catalog.Part) (
 	return false, nil
 }
 
-// checkMissingRows returns nil once no part can return with a row that the ascending storedRows lacks.
+// checkMissingRows returns nil once only an accepted loss can have a row that the ascending storedRows lacks.
 func (s *Store) checkMissingRows(ctx context.Context, search *rowSearch, storedRows []uint32) error {
 	hasLoss := slices.ContainsFunc(search.losses, func(lost lostParts) bool { return len(lost.parts) > 0 })
 	if len(search.unreadableParts) == 0 && !hasLoss {
@@ -77,7 +77,7 @@ func (s *Store) checkMissingRows(ctx context.Context, search *rowSearch, storedR
 		}
 	}
 	for _, lost := range search.losses {
-		if err := s.finalizeAbsences(ctx, lost, missingRows); err != nil {
+		if err := s.finalizeAbsences(ctx, lost, missingRows, search.CanBeNew); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
+- [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [New rule groups did not start while the bucket was down](cold-rule-state-blocks-new-rules.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
@@ -83,7 +84,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A restore could select the backup of an abandoned attempt at a new cluster](abandoned-attempt-is-restored.md)
 - [Abandoned backups lost their objects, or were not recognized](abandoned-backup-cases.md)
-- [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
 - [A request got 200 although some of it was ignored](acknowledged-request-partly-ignored.md)
 - [Lost nodes acknowledged batches after the stated gap](acknowledgements-after-a-recovery.md)
 - [Nodes never found the catalog through a seed without it](address-change-with-non-catalog-seed.md)
@@ -479,6 +479,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
 - [A new or steadily late instance got its caller blamed](new-instance-is-not-lagging.md)
 - [A short-lived process ended a stalled one](new-process-replaces-stalled-session.md)
+- [One new record hid a returned part for good](new-record-hides-returned-part.md)
 - [A new scrape succeeded a stalled instance of the same protocol](new-scrape-replaces-stalled-instance.md)
 - [A resend in a new session doubled records without a time](new-session-doubles-untimed-rows.md)
 - [A default `no_anomaly` had a false gap about further signals](no-anomaly-counts-unlisted-signals.md)
@@ -658,6 +659,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A scale-down at a low rate was inconclusive](scale-down-at-low-rate-is-inconclusive.md)
 - [A scale-down hid later harm](scale-down-hides-later-harm.md)
 - [The scrub verified the page cache](scrub-reads-page-cache.md)
+- [A second loss of a returned object refused resends](second-loss-blocks-resends.md)
 - [The successor of a trial cluster deleted the objects of the running original](second-restore-deletes-running-cluster.md)
 - [A spread batch was stored again when its retry had a watermark](senders-agent-retry-of-spread-batch.md)
 - [A JSON retry across the upgrade was stored twice or got 409](senders-json-retry-across-upgrade.md)

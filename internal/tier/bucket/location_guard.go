@@ -20,7 +20,9 @@ const (
 	sampledObjectCount = 16
 	// AcceptLossKeyFormat holds the cluster ID. The operator creates this object, with any contents.
 	AcceptLossKeyFormat = "clusters/%016x/accept-missing-objects"
-	backupPrefixFormat  = "backups/%016x/"
+	// AcceptDuplicatesKeyFormat is like AcceptLossKeyFormat. While it exists, a final absence ends when its object returns.
+	AcceptDuplicatesKeyFormat = "clusters/%016x/accept-duplicate-records"
+	backupPrefixFormat        = "backups/%016x/"
 )
 
 // locationGuard keeps a node from changing objects until it knows that its object_store.url is the cluster's.

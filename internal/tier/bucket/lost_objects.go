@@ -80,8 +80,13 @@ func (b *Bucket) RemoveLostParts(
 
 // IsLossAccepted reports whether the operator has created the object of AcceptLossKeyFormat.
 func (b *Bucket) IsLossAccepted(ctx context.Context) (isAccepted bool, err error) {
-	err = b.Client.List(ctx, b.FormatClusterKey(AcceptLossKeyFormat), func(objstore.Object) { isAccepted = true })
-	return isAccepted, err
+	return b.HasClusterKey(ctx, AcceptLossKeyFormat)
+}
+
+// HasClusterKey reports whether the bucket lists the key that FormatClusterKey returns for keyFormat.
+func (b *Bucket) HasClusterKey(ctx context.Context, keyFormat string) (exists bool, err error) {
+	err = b.Client.List(ctx, b.FormatClusterKey(keyFormat), func(objstore.Object) { exists = true })
+	return exists, err
 }
 
 func (b *Bucket) findLostObjects(ctx context.Context, request lossRequest) (lostIDs []model.CopyID, err error) {

@@ -1,10 +1,13 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 const (
@@ -22,18 +25,59 @@ func (m *Mover) runAbsenceUpdates(ctx context.Context) {
 	m.repeat(ctx, acceptancePollFactor*m.options.PollInterval, "state the loss of objects", func(ctx context.Context) error {
 		state := m.Catalog.State()
 		if !m.hasBucket || !m.isPlanner() || state.GetClusterVersion() < model.Version060 {
+			nextTime = time.Time{}
+			m.omittedParts.Store(nil)
 			return nil
 		}
 		isAccepted, err := m.bucket.IsLossAccepted(ctx)
-		if err != nil || isAccepted == wasAccepted && time.Now().Before(nextTime) {
+		if err != nil {
 			return nil //nolint:nilerr // The probes report an outage of the bucket.
 		}
+		if isAccepted == wasAccepted && time.Now().Before(nextTime) {
+			return m.returnOmittedParts(ctx)
+		}
+		omittedParts, listError := m.store.ListOmittedParts(ctx)
+		if listError == nil {
+			m.omittedParts.Store(&omittedParts)
+		}
+		returnError := m.returnOmittedParts(ctx)
 		objectCount, err := m.store.UpdateAbsences(ctx, isAccepted)
 		pause := pausePerObject
-		if err != nil {
+		if err = cmp.Or(err, listError, returnError); err != nil {
 			pause = pausePerObjectAfterFailure
 		}
 		wasAccepted, nextTime = isAccepted, time.Now().Add(time.Duration(objectCount)*pause)
 		return err
 	})
+}
+
+// listOmittedParts returns those of m.omittedParts that are still live and have a final absence.
+func (m *Mover) listOmittedParts() (parts []*catalog.Part) {
+	if candidates := m.omittedParts.Load(); candidates != nil {
+		for _, candidate := range *candidates {
+			if entry := m.Catalog.State().GetPart(candidate.ID); entry != nil && entry.IsLive() && entry.Absence.IsFinal {
+				parts = append(parts, entry)
+			}
+		}
+	}
+	return parts
+}
+
+// returnOmittedParts ends their absences if the operator has created the object of bucket.AcceptDuplicatesKeyFormat.
+func (m *Mover) returnOmittedParts(ctx context.Context) error {
+	command := catalog.AbsenceCommand{AcceptsDuplicates: true}
+	for _, entry := range m.listOmittedParts() {
+		command.Returned = append(command.Returned, entry.ID)
+	}
+	if len(command.Returned) == 0 {
+		return nil
+	}
+	if isAccepted, err := m.bucket.HasClusterKey(ctx, bucket.AcceptDuplicatesKeyFormat); err != nil || !isAccepted {
+		return err
+	}
+	err := m.Catalog.UpdateAbsences(ctx, command)
+	if err == nil {
+		m.omittedParts.Store(nil)
+	}
+	return err
 }

@@ -2,13 +2,16 @@ package mover
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
@@ -72,6 +75,76 @@ func TestRowsOfAnAcceptedLossDoNotReturn(t *testing.T) {
 				t.Errorf("the intact part has row_count=%d error=%v, expected 1", count, err)
 			}
 		})
+	}
+}
+
+// returnObjectAfterSearch loses the object of a point, searches for the point of host in a batch that can be new, and
+// puts the object back. It reports whether plans then have the object.
+func returnObjectAfterSearch(t *testing.T, host string) (isPlanned bool) {
+	c, pointTime := restorePoints(t, "lost")
+	lost, store := c.listLiveParts()[0], c.nodes[0].store
+	restoreObject := c.acceptReversibleLoss(lost)
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
+		rows, err := store.FindStoredRows(t.Context(), decodePoints(t, host, pointTime, 10),
+			tier.RowQuery{IsRestored: true, CanBeNew: true})
+		if len(rows) != 0 {
+			t.Errorf("stored_count=%d, expected 0", len(rows))
+		}
+		return err
+	})
+	restoreObject()
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
+		_, err := store.UpdateAbsences(t.Context(), false)
+		return err
+	})
+	return c.isObjectPlanned(lost)
+}
+
+func TestPartReturnsAfterANewRowOfItsTime(t *testing.T) {
+	if !returnObjectAfterSearch(t, "new") {
+		t.Error("plans omit the part whose object has returned")
+	}
+}
+
+func TestReturnedObjectDoublesNoRowOfAnUnprovenResend(t *testing.T) {
+	var violation error
+	if returnObjectAfterSearch(t, "lost") {
+		violation = errors.New("plans have the returned point, which a resend has stored again")
+	}
+	knownbugtest.ExpectFailure(t, "accepted_loss_returns_after_resend", violation)
+}
+
+func TestOmittedObjectIsReportedUntilDuplicatesAreAccepted(t *testing.T) {
+	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.simulator.SetFaults(objsim.Faults{})
+	c.flush(0, c.buildBlock("a", 30*day, 10), c.buildBlock("a", 40*day, 10))
+	c.compact()
+	c.waitUntilOnlyLiveCopiesRemain()
+	returned, lost := c.listLiveParts()[0], c.listLiveParts()[1]
+	c.acceptLoss(lost)
+	restoreObject := c.acceptReversibleLoss(returned)
+	c.mustCommit(catalog.Command{Absence: &catalog.AbsenceCommand{Lost: []model.PartID{returned.ID, lost.ID}, IsFinal: true}})
+	restoreObject()
+	var keys []string
+	var acceptanceKey string
+	collectOmittedObjects := func() []string {
+		keys = nil
+		for _, node := range c.nodes {
+			if failures := node.GetFailures(); len(failures.OmittedObjects) > 0 {
+				keys, acceptanceKey = failures.OmittedObjects, failures.AcceptDuplicatesKey
+			}
+		}
+		return keys
+	}
+	c.waitUntil("a node reports the omitted object", func() bool { return len(collectOmittedObjects()) > 0 })
+	if expected := bucket.GetObjectKey(bucket.GetObjectID(returned)); !slices.Equal(keys, []string{expected}) ||
+		c.isObjectPlanned(returned) {
+		t.Fatalf("omitted_objects=%v, expected only key=%s, and no plan with it", keys, expected)
+	}
+	c.setObject(acceptanceKey, true)
+	c.waitUntil("plans have the returned part", func() bool { return c.isObjectPlanned(returned) })
+	if len(collectOmittedObjects()) > 0 || c.isObjectPlanned(lost) {
+		t.Errorf("omitted_objects=%v, expected none, and no plan with part=%d", keys, lost.ID)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 // GetFailures returns what only this node knows about copies, objects and backups.
@@ -19,6 +20,10 @@ func (m *Mover) GetFailures() health.StorageFailures {
 		failures.Backup = (*err).Error()
 	}
 	failures.DamagedObjects, failures.ObjectScrubDelay = m.objectScrubber.getStatus()
+	for _, entry := range m.listOmittedParts() {
+		failures.OmittedObjects = append(failures.OmittedObjects, bucket.GetObjectKey(bucket.GetObjectID(entry)))
+		failures.AcceptDuplicatesKey = m.bucket.FormatClusterKey(bucket.AcceptDuplicatesKeyFormat)
+	}
 	return failures
 }
 

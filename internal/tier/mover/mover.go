@@ -89,6 +89,8 @@ type Mover struct {
 	// lastBackupLeaseTime is the lease time at the start of this node's last backup, or zero if that has failed.
 	lastBackupLeaseTime atomic.Int64
 
+	omittedParts atomic.Pointer[[]*catalog.Part] // The planner's last result of tier.Store.ListOmittedParts, or nil.
+
 	rollupProgress rollupProgress // Only fetchLimits uses it.
 
 	// firstUnknownCopies has, for each member that is down, an ID from which it knows no copy. Only
