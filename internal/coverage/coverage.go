@@ -62,6 +62,8 @@ type Coverage struct {
 	DeliveredThrough int64
 	// CoveredWithoutStops and DeliveredWithoutStops omit the origins that have been unaccounted for LatenessBound.
 	CoveredWithoutStops, DeliveredWithoutStops int64
+	// CoveredByOwnOrigins is CoveredWithoutStops without the wait for streams that have carried only other services.
+	CoveredByOwnOrigins int64
 
 	// Each list has up to MaxListedOrigins origins that have not delivered up to the window's end, by ascending watermark.
 	Lagging, Unaccounted           []SourceProgress

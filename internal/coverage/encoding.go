@@ -23,7 +23,7 @@ func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
 	}
 	buffer = wire.AppendUvarints(buffer, uint64(baseTime-c.CoveredThrough),
 		uint64(c.CoveredWithoutStops-c.CoveredThrough), uint64(c.DeliveredThrough-c.CoveredThrough),
-		uint64(c.DeliveredWithoutStops-c.DeliveredThrough),
+		uint64(c.DeliveredWithoutStops-c.DeliveredThrough), uint64(c.CoveredByOwnOrigins-c.CoveredWithoutStops),
 		uint64(c.LaggingCount), uint64(c.UnaccountedCount), uint64(len(c.NotYetDue)),
 		uint64(c.TimelyCount), uint64(c.OmittedCount), uint64(c.MeasurableThrough), uint64(c.LastStopTime))
 	for _, origins := range [...][]SourceProgress{c.Lagging, c.Unaccounted, c.NotYetDue} {
@@ -64,7 +64,7 @@ func (c *Coverage) read(reader *responseReader, baseTime int64) {
 	c.OldUnaccountedCount, c.Complete = int(reader.ReadUvarint()), c.Status == StatusCovered
 	c.LateSource, c.SilentSource = reader.readSubstring(), reader.readSubstring()
 	if c.Complete {
-		c.CoveredThrough, c.CoveredWithoutStops = baseTime, baseTime
+		c.CoveredThrough, c.CoveredWithoutStops, c.CoveredByOwnOrigins = baseTime, baseTime, baseTime
 		c.DeliveredThrough, c.DeliveredWithoutStops = baseTime, baseTime
 		return
 	}
@@ -72,6 +72,7 @@ func (c *Coverage) read(reader *responseReader, baseTime int64) {
 	c.CoveredWithoutStops = c.CoveredThrough + int64(reader.ReadUvarint())
 	c.DeliveredThrough = c.CoveredThrough + int64(reader.ReadUvarint())
 	c.DeliveredWithoutStops = c.DeliveredThrough + int64(reader.ReadUvarint())
+	c.CoveredByOwnOrigins = c.CoveredWithoutStops + int64(reader.ReadUvarint())
 	c.LaggingCount, c.UnaccountedCount = int(reader.ReadUvarint()), int(reader.ReadUvarint())
 	notYetDueCount := int(reader.ReadUvarint())
 	c.TimelyCount = int(reader.ReadUvarint())

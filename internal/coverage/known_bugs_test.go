@@ -89,21 +89,3 @@ func TestWindowLongAfterARecoveryHasItsDoubt(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "lost_nodes_acknowledge_after_recovery", violation)
 }
-
-// A rule on ledger waits for CoveredWithoutStops. Host b is 50 s late, and has carried only tax.
-func TestLateStreamDelaysNoRuleOfAnotherService(t *testing.T) {
-	cluster := newSenderCluster(t, []sender{
-		newDeclaring("a", model.Logs, 0, endOfTests),
-		newDeclaring("b", model.Logs, 0, endOfTests).withDelay(50).with(func(s *sender) { s.service = "tax" }),
-	})
-	window := model.TimeRange{Start: getTime(2300), End: getTime(2380)}
-	coverages, err := cluster.services[0].GetWindowCoverage(t.Context(), cluster.sealEpoch(getTime(2400)), []string{"ledger"}, window)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var violation error
-	if coverages[0].CoveredWithoutStops < window.End {
-		violation = fmt.Errorf("coverage=%+v delays a rule, although every stream of ledger has passed its time", coverages[0])
-	}
-	knownbugtest.ExpectFailure(t, "late_stream_delays_rules_of_other_services", violation)
-}

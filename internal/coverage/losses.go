@@ -50,7 +50,9 @@ func (c *Coverage) applyLoss(loss windowLoss, window model.TimeRange, clockLead 
 		return
 	}
 	c.Status = StatusLost
-	for _, coveredTime := range [...]*int64{&c.CoveredThrough, &c.DeliveredThrough, &c.CoveredWithoutStops, &c.DeliveredWithoutStops} {
+	for _, coveredTime := range [...]*int64{
+		&c.CoveredThrough, &c.DeliveredThrough, &c.CoveredWithoutStops, &c.DeliveredWithoutStops, &c.CoveredByOwnOrigins,
+	} {
 		*coveredTime = min(*coveredTime, lossTime)
 	}
 }

@@ -125,3 +125,21 @@ func TestEmptyBatchKeepsALateSourceLagging(t *testing.T) {
 		}
 	}
 }
+
+// A rule that names its service waits for CoveredByOwnOrigins. Host b is 50 s late.
+func TestLateStreamDelaysOnlyTheRulesOfItsService(t *testing.T) {
+	for service, isDelayExpected := range map[string]bool{"tax": false, "ledger": true} {
+		cluster := newSenderCluster(t, []sender{
+			newDeclaring("a", model.Logs, 0, endOfTests),
+			newDeclaring("b", model.Logs, 0, endOfTests).withDelay(50).with(func(s *sender) { s.service = service }),
+		})
+		window := model.TimeRange{Start: getTime(2300), End: getTime(2380)}
+		coverages, err := cluster.services[0].GetWindowCoverage(t.Context(), cluster.sealEpoch(getTime(2400)), []string{"ledger"}, window)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if entry := coverages[0]; entry.Complete || (entry.CoveredByOwnOrigins < window.End) != isDelayExpected {
+			t.Errorf("service=%s of the late host gives coverage=%+v, expected is_delayed=%t", service, entry, isDelayExpected)
+		}
+	}
+}

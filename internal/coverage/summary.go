@@ -19,6 +19,7 @@ type signalSummary struct {
 	origins []originStatus
 	// coveredTime and deliveredTime are the minima over the other origins.
 	coveredTime, deliveredTime int64
+	ownCoveredTime             int64 // coveredTime without pending.
 	measurableTime             int64 // See Coverage.MeasurableThrough.
 	// estimatedTimes has the times at which an origin can have a record that no watermark excludes.
 	estimatedTimes model.TimeRange
@@ -42,7 +43,7 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 			summary := v.clock.summarizeSignal(signal, statuses, isDetailed)
 			summary.service, summary.assumptions.HasForgottenOrigins = service.name, service.forgottenSignals.contains(signal)
 			summary.pending = &v.pendingLimits.Get(v.computePendingLimits)[signal]
-			summary.coveredTime = min(summary.coveredTime, summary.pending.coveredTime)
+			summary.ownCoveredTime, summary.coveredTime = summary.coveredTime, min(summary.coveredTime, summary.pending.coveredTime)
 			summaries = append(summaries, summary)
 		})
 		isDelivering := slices.ContainsFunc(summaries, func(summary signalSummary) bool { return summary.timelyCount > 0 })

@@ -126,6 +126,7 @@ func (s *signalSummary) isEstimated(window model.TimeRange) bool {
 func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signalSummary) {
 	c.CoveredThrough, c.DeliveredThrough = min(window.End, summary.coveredTime), min(window.End, summary.deliveredTime)
 	c.CoveredWithoutStops, c.DeliveredWithoutStops = c.CoveredThrough, c.DeliveredThrough
+	c.CoveredByOwnOrigins = min(window.End, summary.ownCoveredTime)
 	for index := range summary.origins {
 		status := &summary.origins[index]
 		isBehind := status.newestTime < window.End
@@ -142,6 +143,7 @@ func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signa
 		isRecent := now.getAge(status.stopTime) < LatenessBound
 		if !isUnaccounted || isRecent {
 			c.CoveredWithoutStops = min(c.CoveredWithoutStops, status.coveredTime)
+			c.CoveredByOwnOrigins = min(c.CoveredByOwnOrigins, status.coveredTime)
 			c.DeliveredWithoutStops = min(c.DeliveredWithoutStops, status.getDeliveredTime())
 		}
 		switch {

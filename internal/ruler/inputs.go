@@ -123,7 +123,8 @@ func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfal
 	for _, selector := range selectors {
 		scope.add(selector.Signal, listSelectedServices(selector))
 	}
-	coverages, err := w.getCoverage(ctx, result.snapshot, scope.listServices(), queryTime)
+	services := scope.listServices()
+	coverages, err := w.getCoverage(ctx, result.snapshot, services, queryTime)
 	if err != nil {
 		w.options.Logger.Debug("the coverage of a rule group is unknown", "tenant", w.group.tenant, "error", err)
 		result.lateOrigins = []lateOrigin{newUnscopedOrigin("coverage, which is unknown")}
@@ -133,7 +134,11 @@ func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfal
 	for index := range coverages {
 		if entry := &coverages[index]; scope.contains(entry.Signal, entry.Service) {
 			// An instance that has been unaccounted for minutes keeps its alerts, but delays no evaluation.
-			coveredTime = min(coveredTime, entry.CoveredWithoutStops)
+			if services == nil {
+				coveredTime = min(coveredTime, entry.CoveredWithoutStops)
+			} else {
+				coveredTime = min(coveredTime, entry.CoveredByOwnOrigins)
+			}
 			result.lateOrigins = appendLateOrigins(result.lateOrigins, coverages, entry, queryTime)
 		}
 	}

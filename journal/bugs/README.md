@@ -18,7 +18,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A gauge such as `max_rps` is taken for the requests](investigation-qualified-rate-gauge.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
-- [One late stream delays the alerts of every service](late-stream-delays-rules-of-other-services.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
@@ -416,6 +415,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The agent's watermark passed a new process that was 40 s late](late-process-behind-agent.md)
 - [A former session's late batch hid the stall of the current one](late-session-hides-stall.md)
 - [A late source was listed as current after an empty batch](late-source-is-current-after-empty-batch.md)
+- [One late stream delays the alerts of every service](late-stream-delays-rules-of-other-services.md)
 - [A partitioned or paused leader ignored an acknowledged redaction rule](leader-without-catalog-ignores-redaction-rule.md)
 - [A lease of 290 years expired in 1732](lease-overflows-expiry-time.md)
 - [Two checkers had been loosened after they failed](lenient-promise-checkers.md)

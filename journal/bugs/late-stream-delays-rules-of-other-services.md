@@ -1,6 +1,6 @@
 # One late stream delays the alerts of every service
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester. 0.5.0 does not have it.
 
@@ -9,9 +9,9 @@ a page came 83 s after its onset, against 10 s.
 
 **Cause.** Rules wait for `CoveredWithoutStops`, which includes the [wait for every stream with watermarks](complete-window-ignores-lagging-source.md), because a pod of the service can have started on the late host.
 
-**Fix.** None was built. Omitting that wait for rules would restore the former delay, but also the former wrong answer: an evaluation that counts as complete would lack the records of such a pod, and its
-recorded samples [are never corrected](incomplete-samples-stay-low.md). A fix has to fire alerts early, and record samples and resolve alerts only after the wait, which takes two evaluations of one time.
+**Fix.** A group whose rules all name their services waits for `CoveredByOwnOrigins`, as in 0.5.0 and as the manual promises. Other groups wait for every stream.
 
-**Cost.** Rules that read a signal are as late as the tenant's latest stream of it with watermarks, by at most 2 minutes or `max_wait`.
+**Cost.** Such a group can again lack the first records of a pod that has started on a late host, and its recorded samples [are never corrected](incomplete-samples-stay-low.md). That is rarer than a late host, which
+delayed every page. Avoiding both takes two evaluations of one time: an early one that fires, and a late one that records and resolves.
 
-**Test.** `TestLateStreamDelaysNoRuleOfAnotherService` has the expected failure, on the time for which rules wait.
+**Test.** `TestLateStreamDelaysOnlyTheRulesOfItsService`, which replaces an expected failure.
