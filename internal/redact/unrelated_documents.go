@@ -21,7 +21,8 @@ func (m *Masker) namesServiceOutside(encodedText string, otherServices []gjson.R
 	return slices.ContainsFunc(m.scope.Services, func(service string) bool {
 		text := encodedText
 		for _, other := range otherServices {
-			if other.Str != service && strings.Contains(other.Str, service) {
+			_, jobService, _ := strings.Cut(other.Str, "/") // The job "shop/pay" is the service "pay".
+			if other.Str != service && jobService != service && strings.Contains(other.Str, service) {
 				text = strings.ReplaceAll(text, strings.Trim(other.Raw, `"`), " ")
 			}
 		}

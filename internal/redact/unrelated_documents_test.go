@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -21,6 +22,9 @@ func TestLimitedErasureKeepsTheAlertsOfOtherServices(t *testing.T) {
 		"longer name": `{"Title":"A in checkout-worker","Alerts":[{"service":"checkout-worker",` + alertFields + `"}],` +
 			`"Findings":{"summary":"checkout-worker settles CARD"}}`,
 		"its query":  `{"Alerts":[{"service":"ledger","query":"m{job=\"checkout\"}","summary":"«CARD»"}]}`,
+		"its job":    `{"Alerts":[{"service":"shop/checkout","summary":"«CARD»"}]}`,
+		"other job":  `{"Alerts":[{"service":"shop/checkout-worker","summary":"CARD"}]}`,
+		"namespace":  `{"Alerts":[{"service":"checkout/ledger","summary":"CARD"}]}`,
 		"no service": `{"Alerts":[{"summary":"«CARD»"}]}`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -43,4 +47,15 @@ func TestLimitedErasureCollectsNoValueFromTheEvidenceOfAnotherService(t *testing
 	if len(collector.Values) != 1 || collector.Values[0].Text != "asha@example.com" {
 		t.Errorf("values=%v, expected only that of checkout", collector.Values)
 	}
+}
+
+func TestLimitedErasureMasksItsCardInTheAlertOfAnotherService(t *testing.T) {
+	masker := compileRules(t, cardRule).WithScope(redact.Scope{Services: []string{"a"}})
+	rows := buildLogs(t, "note", "declined "+card)
+	if _, counts := masker.MaskBlock(rows); counts.Changed != 1 {
+		t.Fatalf("counts=%+v, expected one changed row within the scope", counts)
+	}
+	masker = collectValues(masker, rows)
+	maskedDocument, _ := masker.MaskJSON([]byte(`{"Alerts":[{"service":"gateway","summary":"` + card + `"}]}`))
+	knownbugtest.ExpectFailure(t, "alert_of_other_service_keeps_erased_match", checkAbsence(string(maskedDocument), card))
 }

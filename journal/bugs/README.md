@@ -5,6 +5,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 ## Open
 
 - [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
+- [A limited erasure leaves its card number in the alert of another service](alert-of-other-service-keeps-erased-match.md)
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [New rule groups did not start while the bucket was down](cold-rule-state-blocks-new-rules.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
