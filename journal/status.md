@@ -5,50 +5,61 @@ The main job's latency target [is still missed](faults-at-full-load.md).
 
 | Issue | Done | Missing |
 |---|---|---|
-| R | Points 1 to 5 | Point 6: several losses beside old disks and fenced nodes are narrowed, not removed. |
-| S | Most of points 1 to 5 | The leaks below. |
-| T | Points 1 and 4 | Points 2 and 3. The model test covers only the ends of streams. |
-| U | Most of points 1 to 6 | Point 7. The weights were not refitted. The wrong answers below. |
-| V | Most of points 1 to 5 | The wrong reads in the README. Alerts ignore a signal's expiry. |
-| W | Part | `investigations_collapse_around_zone_outage` still fails. `restart_of_all_nodes_under_load` was not run, and has no test. |
-| X | The failing test: usage counted the next epoch | The original `TestReportsArePagedAndSearched`, five-voter forms of five fault tests, more packages under the race detector, the promises' workload in CI, and the contradictions in the manual. |
+| R | Points 1 to 5, apart from two cases of resends | Point 6: losses beside old disks and fenced nodes are narrowed, not removed. `declare-lost` beside an old disk states no gap. |
+| S | Most of points 1 to 5 | The leaks below. Rollups outlive their retention by two days. |
+| T | Points 1, 3 and 4, and the model test | Point 2: running pods without records, long refusals and lost backfills. |
+| U | Points 1 to 6, with the known issues | **Point 7 misses both targets**: about 9% [wrong answers](bugs/investigation-benchmark-wrong-answers.md), and [causes](bugs/investigation-drift-in-large-fleet.md) in 2 of 32 and 3 of 16 healthy fleets. The weights were not refitted. |
+| V | Points 1, 2, 4 and 6 | Point 3: expiry and low samples. Point 5: Thanos, two cases of LogQL, and `reads_omit_silently`, which has no test or row. |
+| W | Points 2 to 4 | Point 1: `investigations_collapse_around_zone_outage` fails two checks. Point 5: restarts that wait, corrupt entries, a swap of zones and full disks. |
+| X | Points 1 and 2, and the contradictions of point 5 | The data fixture of 0.6.0, which waits for the final formats. The figures of `docs/performance.md` and `docs/scaling.md` are of 0.5.0. |
 
-Also missing: the rest of the reported UI bugs and of the bugs known at 0.5.0, and a data fixture of 0.6.0, which waits for the final formats. The one new cluster version is `Version060`. The rolls from the real
-0.5.0 and 0.4.0 and back have tests, and all five fixtures open.
+The one new cluster version is `Version060`. The rolls from the real 0.5.0 and 0.4.0 and back have tests, and all five fixtures open.
 
-The fixes needed three additions: the aggregate `increase`, the field `sampling_weight` and `admin start-empty`. P97, P99, P146, P147, P151, P165 and P167 were amended.
+The fixes needed these additions: the aggregate `increase`, the field `sampling_weight`, `admin start-empty`, the annotation `evaluation_delay` and the bucket key `accept-duplicate-records`.
+P97, P99, P146, P147, P151, P165 and P167 were amended.
 
 ## Worst open bugs
 
 1. Losses beside old disks, reverted VMs, and lost nodes that run on after a recovery.
-2. An erasure ends `complete` while a label that `label_replace` has copied keeps the value (`renamed_label_keeps_erased_value`).
-3. A resend cannot identify a repeated line beside a lost part, and reports it as rejected.
-4. Wrong coverage: `complete_window_ignores_lagging_source` and `overlapping_session_hides_stall`.
-5. False `no_anomaly`: a partial loss that only metrics show, a fault of one host in its first 2 minutes, and a stop that has recurred.
-6. Regressions of this release: `replica_margins_exceed_query_memory`, `investigation_displacing_route`, and a wrong location
-   for `families/sudden_loss/7001`. Investigations of a healthy fleet [cost more](#cost), and gave one false cause in 1,200 there.
-7. Investigations collapse while ingest saturates the nodes that a zone outage leaves.
+2. `accepted_loss_returns_after_resend` doubles rows. The exact fix, a rewrite of the returned part, was not tried.
+3. Leaks after `complete`: `alert_of_other_service_keeps_erased_match`, a regression of this release, and some labels that rules have derived.
+4. False `no_anomaly`: a release that stops calling a rare service, a gauge such as `max_rps`, and a first limit.
+5. `rules_ignore_expiry` and `running_pod_without_records_is_unnoticed`. Their fixes lost pages and made healthy services lag, and were undone.
+6. Fleet-wide investigations miss small incidents, and healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
+7. Investigations recover slowly after the return of a zone under load.
+
+These have no attempt in code yet: the four `investigation_` bugs `drained_node`, `first_limit`, `figure_of_larger_pod` and `late_onset`, `shortest_retention_cuts_baseline`, `incomplete_samples_stay_low`,
+both `logql_` bugs, `refusals_hold_only_five_minutes`, `lost_backfill_reads_estimated` and `zone_swap_stalls_majority`.
 
 ## Independent testing
 
-Seven model testers ran: three on 0.5.0, who found about 20 new bugs, and four on the fixes, who found about 32. About 15 of those were regressions. Most are fixed, and the others are known issues.
+Fourteen model testers have run. The latest seven found 39 bugs, of which 19 were regressions of fixes that were under an hour old. Every area that a tester tried after its fixes had a regression.
 
-**No independent tester has tried** the fixes for those four testers' finds (resends, masking, redundancy, alerts, verdicts, coverage and PromQL), or the work on overload, change events and the figures of reports.
-Start there.
+**No tester has tried the fixes of those regressions**: d654b3b8, 7d249765 (investigations), 0c3a690a, 873d23e5 (coverage), 9ed35c36 (accepted losses), 29ad01a7, a40d10c2, ffafb4ba (masks), f54be96c (tokens) and
+e8a5e342 (listings). Nor has one tried the web UI's fixes, overload with a failing zone, or lost nodes that run again. Start there.
+
+The check against all 174 promises found 24 to hold and 4 broken by one bug, which is fixed. It checked 64 in part, and **82 not at all**, among them scale, clocks, upgrades, sign-in and the audit.
+
+Leads that nobody has reproduced or listed:
+
+- `irate` gave 68 for a true 10 while two OTLP streams that differ only in their SDK's version overlapped.
+- A stale series stays visible if the dead server of a Prometheus pair had sent only one sample.
+- A rise of a gauge `failed_requests_per_second` gives a fleet-wide `no_anomaly`. Staggered scrapes may also mislead the detectors of pools, disks and backlogs.
+- A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
+- The status said safe about 0.5 s after a voter was added, before a double fault.
+- A merge that divides an origin's rows, and the loss of one output, may double the resend of logs with times in milliseconds.
+- On starved CPUs, one spread snapshot lacked 13 s of batches without `X-Snapshot-Delay-Seconds`, and 54 streams needed over 2 minutes to resend cold rows after a recovery.
 
 ## Reproductions
 
-At 7c37d829, 87 of the 94 listed scripts that were run passed. On a slightly earlier build, 184 of the 186 older ones did. The machine was busy.
-
-| Script | Result |
-|---|---|
-| `complete_window_ignores_lagging_source`, `investigation_wrong_resource_limit`, `report_dates_onset_by_cell` | Open bugs. |
-| `history_check`, `history_zone_check` | Both had [changed pinned reads](bugs/repeated-increase-changes-under-a-pin.md). With the fix, `history_check` passes. `history_zone_check` still fails, with three 503s for retries of cold rows. |
-| `public_reports_0_5_0`, `restore_drops_repeated_log_line` | One case each fails (UserInfo, and batches with IDs). The review of the reports does not require either. |
-| `merge_of_large_records_exceeds_memory` | No verdict: it was stopped after 700 s. Undiagnosed. |
-| `reboot_during_drain_loses_fault_tolerance` | No verdict: its network setup failed after the first case. |
-
-`score_fleet` gives 96 of 96. Of the 2,214 model-labelled accuracy cases, 1,286 are right (1,285 in 0.5.0) and 51 are `inconclusive` (42).
+| Scripts | Build | Result |
+|---|---|---|
+| R, S, V, W and both histories, without the two of overload | e2c8589f | 67 of 70. `alert_listing_exceeds_memory` passes since e8a5e342. `public_reports_0_5_0` (UserInfo) and `restore_drops_repeated_log_line` (IDs) fail one case each, which the review of the reports does not require. |
+| T | b127631e | 8 of 8 |
+| U, and `score_fleet` | d8cd3273 | 20 of 20, and 96 of 96. The latter also before 7d249765 was rebased. |
+| `investigations_collapse_around_zone_outage` | 187e57e3 | Fails two checks after the zone's return. |
+| `restart_of_all_nodes_under_load` | 187e57e3 | Passes at scale 0.02. At 0.04, on a starved machine, its control failed too. |
+| The 186 older ones | Before 7c37d829 | 184 passed, and two gave no verdict. **They have not run since.** |
 
 ## Cost
 
@@ -69,7 +80,8 @@ a false cause ("invoice-7 is slow"); neither was reproduced. `bench ingest` and 
 
 ## Tests
 
-- An independent model reviewer checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed), and restored the assertions that were lost.
-- Several small known issues, and the delays during faults, have no expected-failure test.
+- Independent model reviewers checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed), and the first restored the assertions that were lost.
+- The delays during faults, full disks and [the values that masks cannot reach](bugs/values-that-masks-cannot-reach.md) have no expected-failure test.
+- `internal/tier/mover` is not under the race detector: its tests have timeouts of under 2 s, which many then miss. One run showed no race. One of them also failed once at a load average of 1,000.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.
-- The engine's tests use one time of day.
+- `TestRecoveredShardResumesItsStreams` has only three voters.
