@@ -33,7 +33,7 @@ both `logql_` bugs, `refusals_hold_only_five_minutes`, `lost_backfill_reads_esti
 
 ## Independent testing
 
-Fourteen model testers have run. The latest seven found 39 bugs, of which 19 were regressions of fixes that were under an hour old. Every area that a tester tried after its fixes had a regression.
+Fourteen model testers have run. The latest seven found 39 bugs, of which 18 were regressions of the latest fixes: in coverage, masks, investigations, accepted losses and alerts.
 
 **No tester has tried the fixes of those regressions**: d654b3b8, 7d249765 (investigations), 0c3a690a, 873d23e5 (coverage), 9ed35c36 (accepted losses), 29ad01a7, a40d10c2, ffafb4ba (masks), f54be96c (tokens) and
 e8a5e342 (listings). Nor has one tried the web UI's fixes, overload with a failing zone, or lost nodes that run again. Start there.
