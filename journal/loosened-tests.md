@@ -144,3 +144,20 @@ No fault test's limits, timing or seeds changed. It ran only the tests that it e
 
 `README.md` and `docs/guarantees.md` weaken no promise. Their new conditions (five voters, failing backups, snapshots during a roll) were in other documents of 0.5.0,
 as was the first late record that leaves no gap. That record, and a sender before its first batch, remain exceptions to "Late data is a stated gap".
+
+### Second review
+
+Another independent model reviewer read the later changes of tests, through da853cff, and ran nothing. No fault test had changed.
+
+| Test or promise | Finding | Action |
+|---|---|---|
+| `TestAChangeAboveTheStatedLimitIsNeverNoAnomaly` | Four pairs of a window and a fleet had only metrics, and the change in a default window lasted 360 s instead of 300. | Every seed runs with spans again, for 300 s. |
+| `TestAPartialLossInACounterIsNotHealthyUnlessItIsOfProbes` | A smaller loss had replaced the first input. | It has both. |
+| `TestRunningPodWithoutRecordsLags` | Five valid cases were deleted with the undone fix. | They are restored. |
+| The random fleet of `internal/coverage` | It excuses a new pod on a stream that has been silent for 2 minutes, in `estimated` windows. | None: that is beyond the lateness bounds. |
+| `expired_inputs_test.go` | It was deleted with its fix. An alert that resolves early has no expected failure. | None yet. |
+| P169 | Alerts of other services and some recorded labels can keep a value after `complete`. | Both are open bugs, and the promise stands. |
+| P63 | The oldest investigations escape the deadline. | It is an open bug. |
+| P21 and P71 | A new cluster waits for its bucket, and `admin backup` for uploads. | The changelog states both. |
+
+The other changes were as strict, or belong to fixes that were undone and are listed.

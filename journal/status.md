@@ -16,13 +16,13 @@ The main job's latency target [is still missed](faults-at-full-load.md).
 The one new cluster version is `Version060`. The rolls from the real 0.5.0 and 0.4.0 and back have tests, and all five fixtures open.
 
 The fixes needed these additions: the aggregate `increase`, the field `sampling_weight`, `admin start-empty`, the annotation `evaluation_delay` and the bucket key `accept-duplicate-records`.
-P97, P99, P146, P147, P151, P165 and P167 were amended.
+P97, P99, P146, P147, P151, P165 and P167 were amended. Open bugs break P63 and P169.
 
 ## Worst open bugs
 
 1. Losses beside old disks, reverted VMs, and lost nodes that run on after a recovery.
 2. `accepted_loss_returns_after_resend` doubles rows. The exact fix, a rewrite of the returned part, was not tried.
-3. Leaks after `complete`: `alert_of_other_service_keeps_erased_match`, a regression of this release, and some labels that rules have derived.
+3. Leaks after `complete`: `alert_of_other_service_keeps_erased_match`, a regression of this release, and `recorded_label_keeps_unmatched_copy`.
 4. False `no_anomaly`: a release that stops calling a rare service, a gauge such as `max_rps`, and a first limit.
 5. `rules_ignore_expiry` and `running_pod_without_records_is_unnoticed`. Their fixes lost pages and made healthy services lag, and were undone.
 6. Fleet-wide investigations miss small incidents, and healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
@@ -46,6 +46,7 @@ Leads that nobody has reproduced or listed:
 - A stale series stays visible if the dead server of a Prometheus pair had sent only one sample.
 - A rise of a gauge `failed_requests_per_second` gives a fleet-wide `no_anomaly`. Staggered scrapes may also mislead the detectors of pools, disks and backlogs.
 - A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
+- During a limited erasure of cards, a rule on another service recorded an additional series with a masked label.
 - The status said safe about 0.5 s after a voter was added, before a double fault.
 - A merge that divides an origin's rows, and the loss of one output, may double the resend of logs with times in milliseconds.
 - On starved CPUs, one spread snapshot lacked 13 s of batches without `X-Snapshot-Delay-Seconds`, and 54 streams needed over 2 minutes to resend cold rows after a recovery.
@@ -80,7 +81,7 @@ a false cause ("invoice-7 is slow"); neither was reproduced. `bench ingest` and 
 
 ## Tests
 
-- Independent model reviewers checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed), and the first restored the assertions that were lost.
+- Independent model reviewers checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed), and the lost assertions are restored.
 - The delays during faults, full disks and [the values that masks cannot reach](bugs/values-that-masks-cannot-reach.md) have no expected-failure test.
 - `internal/tier/mover` is not under the race detector: its tests have timeouts of under 2 s, which many then miss. One run showed no race. One of them also failed once at a load average of 1,000.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.

@@ -40,6 +40,12 @@ func TestRunningPodThatDeliversUnderAnotherNameDoesNotLag(t *testing.T) {
 		"behind an agent":    {[]sender{sibling, newDeclaring("node-b", model.Traces, 0, endOfTests)}, facts, bothCovered},
 		"as another service": {[]sender{sibling, pod.with(func(s *sender) { s.service = "canary" })}, facts, bothCovered},
 		"it stalls":          {[]sender{sibling, pod.with(func(s *sender) { s.last = 1900 })}, facts, bothLagging},
+
+		"it ends at once":        {[]sender{sibling}, append(facts[:2:2], newFact("ledger-1", progress.FactEnded, 1810)), bothCovered},
+		"it delivers":            {[]sender{newRelayed("ledger-1", model.Traces, 1850, endOfTests), sibling}, facts, bothCovered},
+		"another workload":       {[]sender{sibling}, []progress.Fact{facts[0], newFact("tax-1", progress.FactRunning, 1800)}, bothCovered},
+		"its service pauses":     {[]sender{sibling.withInterval(100)}, facts, bothCovered},
+		"instances name no pods": {[]sender{newRelayed("a", model.Traces, 0, endOfTests)}, facts, bothCovered},
 	})
 }
 

@@ -89,13 +89,16 @@ func TestKnownBugOfAQualifiedRateGauge(t *testing.T) {
 
 func TestAPartialLossInACounterIsNotHealthyUnlessItIsOfProbes(t *testing.T) {
 	t.Parallel()
-	for _, lostRoute := range []string{"/pay", "/healthz"} {
-		data := newTelemetry()
+	for _, loss := range []struct {
+		route       string
+		onset, rate float64
+	}{{"/pay", -60, 110}, {"/healthz", -60, 110}, {"/pay", -70, 80}, {"/healthz", -70, 80}} {
+		data, lostRoute := newTelemetry(), loss.route
 		data.addHealthyServices(3, -900)
 		for _, route := range []string{"/pay", "/healthz"} {
 			labels := blocktest.Row{"name": "http_requests_total", "attr.code": "200", "attr.handler": route}
 			data.addCounter(testInstance{service: "payments"}, -900, labels, func(seconds float64) float64 {
-				mean := selectValue(route == lostRoute, newStep(-60, 200, 110)(seconds), 20)
+				mean := selectValue(route == lostRoute, newStep(loss.onset, 200, loss.rate)(seconds), 20)
 				return mean + math.Sqrt(mean)*data.NormFloat64()
 			})
 		}

@@ -54,19 +54,19 @@ type boundsCase struct {
 }
 
 // drawBoundsCase has each pair of a window and a fleet size in any 15 seeds. Only the largest fleet uses the index.
-func drawBoundsCase(seed uint64) boundsCase {
+func drawBoundsCase(seed uint64, form string) boundsCase {
 	random := newSeededTelemetry(seed)
 	c := boundsCase{
 		seed: seed, length: []float64{300, 120, 300, 1800, 4 * 3600}[seed%5], end: -10 * math.Round(8640*random.Float64()),
 		otherServiceCount: []int{0, smallScopeSize + 8, indexedServiceCount}[seed%3], hasEarlierEpisodes: random.IntN(2) == 0,
-		form: []string{"spans", "counters", "spans", "gauges"}[seed%4], intervalSeconds: []float64{10, 30, 60}[random.IntN(3)],
+		form: form, intervalSeconds: []float64{10, 30, 60}[random.IntN(3)],
 	}
 	if c.otherServiceCount == 0 {
 		c.request.Service = "payments"
 	}
 	c.onset = c.end - selectValue(c.length > 300, 600+(c.length-600)*random.Float64(), c.length)
 	if seed%5 == 0 {
-		c.onset -= 60 // The default window starts at a whole minute.
+		c.onset -= selectValue(form == "spans", 0, 60.0) // The default window starts at a whole minute.
 		return c
 	}
 	c.request.Current = newTestWindow(c.end-c.length, c.end)
@@ -150,10 +150,15 @@ func (d *testTelemetry) analyzeAt(t *testing.T, endSeconds float64, request Requ
 
 func TestAChangeAboveTheStatedLimitIsNeverNoAnomaly(t *testing.T) {
 	const seedCount = 20
+	var testCases []boundsCase
 	for seed := range uint64(seedCount) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		if testCases = append(testCases, drawBoundsCase(seed, "spans")); seed%2 == 1 {
+			testCases = append(testCases, drawBoundsCase(seed, selectValue(seed%4 == 1, "counters", "gauges")))
+		}
+	}
+	for _, c := range testCases {
+		t.Run(fmt.Sprint(c.form, "-", c.seed), func(t *testing.T) {
 			t.Parallel()
-			c := drawBoundsCase(seed)
 			healthy := c.analyze(t, noChange)
 			checkCauses(t, healthy, "")
 			_, limits := parseLimits(healthy.Summary)
