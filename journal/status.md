@@ -56,15 +56,15 @@ Leads that nobody has reproduced or listed:
 | Scripts | Build | Result |
 |---|---|---|
 | R, S, V, W and both histories, without the two of overload | e2c8589f | 67 of 70. `alert_listing_exceeds_memory` passes since e8a5e342. `public_reports_0_5_0` (UserInfo) and `restore_drops_repeated_log_line` (IDs) fail one case each, which the review of the reports does not require. |
-| T | b127631e | 8 of 8 |
-| U, and `score_fleet` | d8cd3273 | 20 of 20, and 96 of 96. The latter also before 7d249765 was rebased. |
+| T, U and `score_fleet` | 9ef93e0a | 28 of 28, and 96 of 96 |
 | `investigations_collapse_around_zone_outage` | 187e57e3 | Fails two checks after the zone's return. |
 | `restart_of_all_nodes_under_load` | 187e57e3 | Passes at scale 0.02. At 0.04, on a starved machine, its control failed too. |
-| The 186 older ones | Before 7c37d829 | 184 passed, and two gave no verdict. **They have not run since.** |
+| 90 of the 186 older ones, in random order | 9ef93e0a | 89 pass. `autoscaling_keeps_fleet_inconclusive` was stopped after 600 s of its 11 minutes; it passed before 0c3a690a. **The others last ran before 7c37d829.** |
 
 ## Cost
 
-**On a healthy fleet, investigations take 2.3 to 2.8 times the CPU of 0.5.0.** No profile was taken. Measurements in one process had shown only 6 to 10%.
+**On a healthy fleet, investigations take 2.3 to 2.8 times the CPU of 0.5.0.** After the removal of needless work it was about 2.5 times, in one noisy run. The rest is the read of every service's cells.
+The table is from before that.
 
 The method is `bench investigations --seed 6113 --window 5m --baseline-ages 504h` with 480 services on five nodes of 3 GiB and 16 cores. Three runs alternate with a33b9ddc, and a round has 200 requests.
 Each cell has the median of 0.5.0 and then that of the candidate.
@@ -76,13 +76,21 @@ Each cell has the median of 0.5.0 and then that of the candidate.
 | Twelve incidents, 022d6daa | `first` | 2,880, 3,040 | 42.8, 45.6 | 18, 14 |
 | | `own` | 2,032, 2,400 | 30.1, 35.5 | 34, 10 |
 
-With incidents, the medians lie inside the range of 0.5.0's runs, and one run has 40 of its 52 wrong answers, so no gain is shown. The two wrong answers on the healthy fleet are an `inconclusive` and
-a false cause ("invoice-7 is slow"); neither was reproduced. `bench ingest` and a fleet of 4,000 services were not measured, and `docs/performance.md` has no figures of 0.6.0.
+With incidents, the medians lie inside the range of 0.5.0's runs, and one run has 40 of its 52 wrong answers, so no gain is shown. A fleet of 4,000 services was not timed.
+
+**Ingest shows no cost.** `bench ingest --seed 7 --repeats 1 --duration 3m` ran three times for each of a33b9ddc and 9ef93e0a, alternately, without redaction rules.
+
+| CPU-s per million records | 0.5.0 | 9ef93e0a |
+|---|---|---|
+| Metrics | 5.9, 6.7, 7.8 | 5.5, 6.1, 4.6 |
+| Spans | 48, 52, 54 | 48, 53, 67 |
+| Logs | 27, 19, 20 | 19, 20, 19 |
 
 ## Tests
 
 - Independent model reviewers checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed), and the lost assertions are restored.
 - The delays during faults, full disks and [the values that masks cannot reach](bugs/values-that-masks-cannot-reach.md) have no expected-failure test.
 - `internal/tier/mover` is not under the race detector: its tests have timeouts of under 2 s, which many then miss. One run showed no race. One of them also failed once at a load average of 1,000.
+- The race detector's runtime crashed once in a `synctest` simulation of the limit on investigations, as in golang/go#78156. Those tests now run without it. Other packages still combine the two.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.
 - `TestRecoveredShardResumesItsStreams` has only three voters.
