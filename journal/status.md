@@ -94,3 +94,6 @@ With incidents, the medians lie inside the range of 0.5.0's runs, and one run ha
 - The race detector's runtime crashed once in a `synctest` simulation of the limit on investigations, as in golang/go#78156. Those tests now run without it. Other packages still combine the two.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.
 - `TestRecoveredShardResumesItsStreams` has only three voters.
+- Not every fix has a test that was seen to fail, or a rerun on real processes. 116 of the release's 266 bug files name no cost.
+- Some fixes are a rule or threshold for one kind of example, and nobody has checked them on unseen data: a host's 80% of the bad calls, the 6 minutes of a limit, the words of a rate's name, and the dialing
+  prefixes and records of C# in `internal/redact`. Few special cases were deleted: since 0.5.0, `investigate` has grown from 34,024 to 38,241 lines, and `redact` from 2,221 to 5,071.

@@ -18,4 +18,4 @@ and reports them when a later process is fenced. That costs a small synced write
 
 **What remains.** A node that never runs again reports nothing, and no other has the information. One that stops within a second of its first late batch has not saved it.
 
-**Test.** `TestFencedNodesStateTheBatchesThatTheyHaveAcknowledgedSince`, `TestLateBatchesOfAFencedNodeAreStatedOnce`, and `TestFencedNodesStateTheBatchesOfTheirEarlierProcesses`, which failed without the saved times. `TestWindowLongAfterARecoveryHasItsDoubt` is expected to fail.
+**Test.** `TestFencedNodesStateTheBatchesThatTheyHaveAcknowledgedSince`, `TestLateBatchesOfAFencedNodeAreStatedOnce`, and `TestFencedNodesStateTheBatchesOfTheirEarlierProcesses`, which was not run without the fix. `TestWindowLongAfterARecoveryHasItsDoubt` is expected to fail.
