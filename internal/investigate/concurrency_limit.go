@@ -45,6 +45,8 @@ type concurrencyLimits struct {
 
 	mutex sync.Mutex
 	kinds map[analysisKind]*concurrencyLimit // Those that have had analyses within limitLifetime.
+	// delayedAt is when an analysis of any kind was last refused by its limit, or succeeded after targetLatency.
+	delayedAt time.Time
 }
 
 type concurrencyLimit struct {
@@ -67,7 +69,7 @@ type analysisTurn struct {
 type runningAnalysis struct {
 	ctx context.Context // errPreempted ends it.
 	// hasDeadline reports whether overload ends the analysis once it is overdue. The oldest of its kind is exempt while
-	// the cluster serves all requests, so that one that always needs longer can succeed beside others.
+	// the node delays no other, so that one that always needs longer can succeed beside others.
 	hasDeadline func() bool
 	finish      func(error)
 }
@@ -113,7 +115,7 @@ func (c *concurrencyLimits) startAnalysis(
 		defer c.mutex.Unlock()
 		pressure := c.getPressure()
 		return pressure == admission.PressureStarved || pressure == admission.PressureBacklog &&
-			(slices.Index(state.running, turn) > 0 || time.Since(state.refusedAt) < requestTimeout)
+			(slices.Index(state.running, turn) > 0 || time.Since(c.delayedAt) < requestTimeout)
 	}
 	return runningAnalysis{ctx, hasDeadline, func(err error) {
 		c.mutex.Lock()
@@ -123,6 +125,8 @@ func (c *concurrencyLimits) startAnalysis(
 		if err == nil {
 			if state.successCount++; !isSlow {
 				state.raiseLimit()
+			} else {
+				c.delayedAt = time.Now()
 			}
 		} else if model.HasCode(err, model.CodeRateLimited) && c.isOverloaded() {
 			state.reduceLimit()
@@ -155,6 +159,7 @@ func (c *concurrencyLimits) acquireTurn(
 		state.running = append(state.running, turn)
 		return state, nil
 	}
+	c.delayedAt = time.Now()
 	return nil, state.refuseAnalysis(kind)
 }
 

@@ -44,35 +44,38 @@ func (c *simulatedCluster) addRunning(delta int) int {
 	return c.runningCount
 }
 
-// startRequest starts an analysis that waits for bucketDelay, and then needs cpuTime.
 func (c *simulatedCluster) startRequest(t *testing.T, kind analysisKind, bucketDelay, cpuTime time.Duration) {
+	c.requests.Go(func() { _ = c.runRequest(t, kind, bucketDelay, cpuTime) }) // runRequest records the outcome.
+}
+
+// runRequest runs an analysis that waits for bucketDelay, and then needs cpuTime.
+func (c *simulatedCluster) runRequest(t *testing.T, kind analysisKind, bucketDelay, cpuTime time.Duration) error {
 	const sliceDuration = 10 * time.Millisecond
-	c.requests.Go(func() {
-		startTime, durations := time.Now(), c.refusalDelays
-		analysis, err := c.limits.startAnalysis(t.Context(), kind, startTime)
-		if err == nil {
-			_, err = runWithDeadline(analysis.ctx, startTime, analysis.hasDeadline, func(ctx context.Context) (*struct{}, error) {
-				_ = admission.Sleep(ctx, bucketDelay) // The result is the error of ctx.
-				c.addRunning(1)
-				defer c.addRunning(-1)
-				for remaining := cpuTime; remaining > 0 && ctx.Err() == nil; remaining -= sliceDuration {
-					c.processor <- struct{}{}
-					time.Sleep(sliceDuration)
-					<-c.processor
-				}
-				return nil, ctx.Err()
-			})
-			analysis.finish(err)
-		}
-		if err == nil {
-			durations = c.latencies
-		} else if !model.HasCode(err, model.CodeRateLimited) {
-			t.Errorf("error=%v, expected a refusal", err)
-		}
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		durations[kind] = append(durations[kind], time.Since(startTime))
-	})
+	startTime, durations := time.Now(), c.refusalDelays
+	analysis, err := c.limits.startAnalysis(t.Context(), kind, startTime)
+	if err == nil {
+		_, err = runWithDeadline(analysis.ctx, startTime, analysis.hasDeadline, func(ctx context.Context) (*struct{}, error) {
+			_ = admission.Sleep(ctx, bucketDelay) // The result is the error of ctx.
+			c.addRunning(1)
+			defer c.addRunning(-1)
+			for remaining := cpuTime; remaining > 0 && ctx.Err() == nil; remaining -= sliceDuration {
+				c.processor <- struct{}{}
+				time.Sleep(sliceDuration)
+				<-c.processor
+			}
+			return nil, ctx.Err()
+		})
+		analysis.finish(err)
+	}
+	if err == nil {
+		durations = c.latencies
+	} else if !model.HasCode(err, model.CodeRateLimited) {
+		t.Errorf("error=%v, expected a refusal", err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	durations[kind] = append(durations[kind], time.Since(startTime))
+	return err
 }
 
 func getMedianDuration(durations []time.Duration) time.Duration {
@@ -231,6 +234,53 @@ func TestLongAnalysisFinishesBesideOthersUnlessTheClusterIsStarved(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestOldestAnalysisIsRefusedOnceOthersAreSlow(t *testing.T) {
+	oldestKind := analysisKind{tenant: "tenant", isFleetWide: true}
+	for _, otherKind := range []analysisKind{{tenant: "tenant"}, {tenant: "other"}} {
+		for otherDuration, expectsRefusal := range map[time.Duration]bool{targetLatency / 2: false, 2 * targetLatency: true} {
+			synctest.Test(t, func(t *testing.T) {
+				const duration, otherCount = 10 * time.Minute, 100
+				cluster := newSimulatedCluster()
+				cluster.basePressure = admission.PressureBacklog
+				cluster.startRequest(t, oldestKind, duration, 0)
+				for range otherCount {
+					time.Sleep(duration / otherCount)
+					cluster.startRequest(t, otherKind, otherDuration, 0)
+				}
+				cluster.requests.Wait()
+				delays := cluster.refusalDelays[oldestKind]
+				if slices.Equal(delays, []time.Duration{analysisTimeout}) != expectsRefusal ||
+					len(cluster.latencies[oldestKind]) == 0 != expectsRefusal || len(cluster.latencies[otherKind]) != otherCount {
+					t.Errorf("other_kind=%v other_duration=%s: refusal_delays=%v, expects_refusal=%t, other_answer_count=%d",
+						otherKind, otherDuration, delays, expectsRefusal, len(cluster.latencies[otherKind]))
+				}
+			})
+		}
+	}
+}
+
+func TestLongAnalysesThatAreRetriedFinishInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration, userCount, maxAttemptCount = 3 * time.Minute, 2, 20
+		cluster, kind := newSimulatedCluster(), analysisKind{tenant: "tenant"}
+		cluster.basePressure = admission.PressureBacklog
+		var users sync.WaitGroup
+		for range userCount {
+			time.Sleep(time.Second)
+			users.Go(func() {
+				for range maxAttemptCount {
+					if cluster.runRequest(t, kind, duration, 0) == nil {
+						return
+					}
+				}
+			})
+		}
+		if users.Wait(); len(cluster.latencies[kind]) != userCount {
+			t.Errorf("latencies=%v, refusal_delays=%v, expected an answer for each user", cluster.latencies[kind], cluster.refusalDelays[kind])
+		}
+	})
 }
 
 // Nothing tells an analysis that is stuck from one that needs longer.

@@ -37,13 +37,18 @@ Three runs followed, on a machine whose host took about half of the CPU time. No
 | 60 to 90 s after the return | 12 | **4.0** | Not run |
 | Longest attempt with two zones, and afterwards | 40 s, 5 s | 27 s, **over 100 s** | **51 s** |
 
-**Open.** In the second run, one request took 91 s and one over 100 s after the return, while the others were served. Two further runs with
+In the second run, one request took 91 s and one over 100 s after the return, while the others were served. Two further runs with
 stack dumps did not repeat that, so the cause is unknown. Requests under snapshots that are older than the rollups' views scan rows, which lowers the later rates.
-What remains to try is an exemption that lasts only while an analysis completes steps.
+
+The other analyses then took 3 s on average, but only a refusal ended the exemption of the oldest. Now any analysis of the node that succeeds after
+`targetLatency` ends it too. One that is canceled does not, or two long ones would cancel each other's retries for ever. Cost: a long analysis gets 429 while a backlog makes others slow.
+Two runs before that change passed every check, with attempts of at most 40 s, so the script does not show its effect.
+
+**Open.** An analysis that delays no other has no deadline, as in 0.5.0. An exemption that lasts only while it completes steps would end the single step that reads a long cold window.
 
 Cost: beside a slow bucket, busy nodes admit no more than their present limit. Ingest keeps its priority, so few investigations finish while it needs all processors,
 also for the backlog after an outage.
 
 **Test.** `TestBurstsFarAboveTheCapacityStillFinishAnalyses`, `TestDeadlineCountsEarlierAttempts`, `TestRetryAfterFollowsTheRateOfRefusals`,
-`TestPressureBoundsAnalysesThatWait`, `TestDeadlineIncludesTheAttemptsToStoreAResult`, `TestPressureIncludesWritesAndWaitsForRollups`.
+`TestPressureBoundsAnalysesThatWait`, `TestDeadlineIncludesTheAttemptsToStoreAResult`, `TestPressureIncludesWritesAndWaitsForRollups`, `TestOldestAnalysisIsRefusedOnceOthersAreSlow` (seen failing), `TestLongAnalysesThatAreRetriedFinishInTurn`.
 `TestKnownBugAnExemptAnalysisHasNoDeadline` is expected to fail.
