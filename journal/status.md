@@ -9,7 +9,7 @@ The main job's latency target [is still missed](faults-at-full-load.md).
 | S | Most of points 1 to 5 | The leaks below. Rollups outlive their retention by two days. |
 | T | Points 1, 3 and 4, and the model test | Point 2: running pods without records, long refusals and lost backfills. |
 | U | Points 1 to 6, with the known issues | **Point 7 misses both targets**: about 9% [wrong answers](bugs/investigation-benchmark-wrong-answers.md), and [causes](bugs/investigation-drift-in-large-fleet.md) in 2 of 32 and 3 of 16 healthy fleets. The weights were not refitted. |
-| V | Points 1, 2, 4 and 6 | Point 3: expiry and low samples. Point 5: Thanos, two cases of LogQL, and `reads_omit_silently`, which has no test or row. |
+| V | Points 1, 2, 4 and 6 | Point 3: expiry and low samples. Point 5: Thanos, two cases of LogQL, and [distant spans and exemplars](bugs/reads-omit-silently.md). |
 | W | Points 2 to 4 | Point 1: `investigations_collapse_around_zone_outage` fails two checks. Point 5: restarts that wait, corrupt entries, a swap of zones and full disks. |
 | X | Points 1 and 2, and the contradictions of point 5 | The data fixture of 0.6.0, which waits for the final formats. The figures of `docs/performance.md` and `docs/scaling.md` are of 0.5.0. |
 

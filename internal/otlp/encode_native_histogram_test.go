@@ -1,12 +1,15 @@
 package otlp
 
 import (
+	"fmt"
+	"math"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/prompb"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -42,6 +45,13 @@ func TestExportedBucketsAddUpToTheCount(t *testing.T) {
 		if totalCount != point.Count() || totalCount != roundCount(native.Count) {
 			t.Errorf("counts=%v: the export has count=%d and buckets=%v", counts, point.Count(),
 				point.Positive().BucketCounts().AsRaw())
+		}
+		if native.Count != math.Trunc(native.Count) {
+			var violation error
+			if float64(point.Count()) != native.Count {
+				violation = fmt.Errorf("the export has count=%d, expected %g", point.Count(), native.Count)
+			}
+			knownbugtest.ExpectFailure(t, "otlp_export_rounds_counts", violation)
 		}
 	}
 }

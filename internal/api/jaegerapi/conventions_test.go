@@ -2,6 +2,7 @@ package jaegerapi
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -16,6 +18,21 @@ func encodeLink(traceID, spanID uint64) []byte {
 	link := wire.AppendDelimitedField(nil, 1, binary.BigEndian.AppendUint64(make([]byte, 8), traceID))
 	link = wire.AppendDelimitedField(link, 2, binary.BigEndian.AppendUint64(nil, spanID))
 	return wire.AppendDelimitedField(nil, 13, link)
+}
+
+// weeklyJob is a trace whose consumer runs 7 days after its producer.
+var weeklyJob = []blocktest.Row{newSpan(-7*24*3600, 1, 1, 0, "api"), newSpan(0, 1, 2, 1, "worker")}
+
+func TestParentIsFoundDaysBeforeItsChild(t *testing.T) {
+	for target, path := range map[string]string{
+		"traces?service=worker": `data.0.spans.#(spanID=="0000000000000001")`, "dependencies": "data.0",
+	} {
+		var violation error
+		if response := sendRequest(t, newTestRouter(0, weeklyJob), target, http.StatusOK); !response.Get(path).Exists() {
+			violation = fmt.Errorf("target=%s omits the producer: %s", target, response.Raw)
+		}
+		knownbugtest.ExpectFailure(t, "jaeger_omits_earlier_spans", violation)
+	}
 }
 
 func TestSpanConventions(t *testing.T) {
@@ -62,6 +79,13 @@ func TestSpanConventions(t *testing.T) {
 			newSpan(0, 1, 1, 0, "batch", "duration_ns", 3*time.Hour), newSpan(-3*3600, 2, 1, 0, "batch"),
 			newSpan(0, 3, 1, 0, "batch", "duration_ns", time.Hour),
 		}, "traces?service=batch&start=1799989100000&end=1799989300000", "data.#.traceID", `["01","02"]`},
+		{"a search finds a span that ends days after the range", []blocktest.Row{
+			newSpan(0, 1, 1, 0, "batch", "duration_ns", 100*time.Hour), newSpan(0, 2, 1, 0, "batch", "duration_ns", time.Hour),
+		}, "traces?service=batch&start=1799639900000&end=1799640100000", "data.#.traceID", `["01"]`},
+		{"a search finds a consumer that runs days later", weeklyJob, "traces?service=api&start=0",
+			"data.0.spans.#.spanID", `["1","2"]`},
+		{"a lookup finds a consumer that runs days later", weeklyJob, "traces/1?start=1799395200000&end=1799395201000",
+			"data.0.spans.#.spanID", `["1","2"]`},
 		{"long spans do not displace those that started later", []blocktest.Row{
 			newSpan(0, 1, 1, 0, "batch", "duration_ns", 3*time.Hour), newSpan(-3*3600+50, 2, 1, 0, "batch"),
 		}, "traces?service=batch&start=1799989100000&end=1799989300000&limit=1", "data.#.traceID", `["02"]`},

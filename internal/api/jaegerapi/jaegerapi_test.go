@@ -74,7 +74,7 @@ func newLimitedRouter(
 			_ context.Context, tenant, id string,
 		) (catalog.Snapshot, error) {
 			return catalog.Snapshot{ID: id, Tenant: tenant, Epoch: &catalog.Epoch{
-				SealedAt: testStart.Add(time.Hour).UnixNano(), OldestUnflushed: []int64{0},
+				SealedAt: testStart.Add(time.Hour).UnixNano(), OldestUnflushed: []int64{0}, ClusterVersion: model.Version060,
 			}}, nil
 		}})
 	Register(router, querytest.NewEngine(blocks))

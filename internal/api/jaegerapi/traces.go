@@ -28,7 +28,7 @@ const (
 	spanSelectorName = "jaeger.spans.v2"
 	// maxResponseBytes is shared equally among the traces of a response. It counts each span as OTLP with its resource.
 	maxResponseBytes = 128 << 20
-	// traceMargin is how far from a requested time range the other spans of a trace are found. All spans since the
+	// traceMargin is how far before a requested time range the other spans of a trace are found. All spans since the
 	// start of the first are found too.
 	traceMargin = 48 * time.Hour
 	// spanOverheadBytes is the memory of a storedSpan and of its entry in trace.identities.
@@ -189,7 +189,16 @@ func widenRange(times model.TimeRange, margin time.Duration) model.TimeRange {
 	}
 }
 
-// readTraces returns those of the traces with the given distinct IDs that have a span within traceMargin of times, in
+// widenTraceRange returns the range that is searched for the traces of times. Later rows are in no colder tier, so it has
+// no end, except under a snapshot whose results nodes of release 0.5.0 must repeat.
+func widenTraceRange(read *queryapi.Read, times model.TimeRange) model.TimeRange {
+	if read.Snapshot.Epoch.ClusterVersion >= model.Version060 {
+		times.End = model.AllTime.End
+	}
+	return widenRange(times, traceMargin)
+}
+
+// readTraces returns those of the traces with the given distinct IDs that have a span in widenTraceRange of times, in
 // that order.
 func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.TimeRange) ([]*trace, error) {
 	traces := make([]*trace, len(ids))
@@ -198,7 +207,7 @@ func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.Time
 			id: id, limitBytes: maxResponseBytes / len(ids), identities: map[otlp.SpanIdentity]struct{}{},
 		}
 	}
-	nearTimes := widenRange(times, traceMargin)
+	nearTimes := widenTraceRange(read, times)
 	if err := h.addSpans(read, traces, nearTimes); err != nil {
 		return nil, err
 	}
