@@ -24,7 +24,7 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. Open bugs break P63 and 
 2. `accepted_loss_returns_after_resend` doubles rows. The exact fix, a rewrite of the returned part, was not tried.
 3. Leaks after `complete`: `alert_of_other_service_keeps_erased_match`, a regression of this release, and `recorded_label_keeps_unmatched_copy`.
 4. False `no_anomaly`: a release that stops calling a rare service, a gauge such as `max_rps`, and a first limit.
-5. `rules_ignore_expiry` and `running_pod_without_records_is_unnoticed`. Their fixes lost pages and made healthy services lag, and were undone.
+5. `running_pod_without_records_is_unnoticed`, whose fix made healthy services lag and was undone, and the rest of `rules_ignore_expiry`.
 6. Fleet-wide investigations miss small incidents, and healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
 7. Investigations recover slowly after the return of a zone under load.
 

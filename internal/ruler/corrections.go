@@ -31,7 +31,7 @@ type correction struct {
 	sampleCount        int
 }
 
-// expandCorrectedAlerts is expandAlerts for the corrected result of rule. It can omit all but alerts.
+// expandCorrectedAlerts is expandKnownAlerts for the corrected result of rule.
 func (e *evaluation) expandCorrectedAlerts(
 	ctx context.Context, rule *rulefile.Rule, alerts []*alert, startTime, endTime time.Time,
 ) (map[string]*alert, error) {
@@ -44,15 +44,7 @@ func (e *evaluation) expandCorrectedAlerts(
 	if err != nil {
 		return nil, err
 	}
-	quota := alertQuota{isKnown: map[string]bool{}}
-	for _, current := range alerts {
-		quota.isKnown[formatAlertKey(current)] = true
-	}
-	active, err := c.expandAlerts(ctx, rule, samples, &quota)
-	if len(active) > 0 { // This quota has left out the other alerts, so they show no overflow.
-		delete(active, formatAlertKey(newOverflowAlert(rule, 0)))
-	}
-	return active, err
+	return c.expandKnownAlerts(ctx, rule, samples, alerts)
 }
 
 // correctInputs adds the samples of each recording rule that rule reads to c.overlay, after those that this reads.

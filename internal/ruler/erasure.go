@@ -124,6 +124,7 @@ func joinMaskedAlerts(first, second *alert) *alert {
 	if second.ActiveAt < first.ActiveAt || second.ActiveAt == first.ActiveAt && second.LastTrueAt > first.LastTrueAt {
 		first, second = second, first
 	}
+	first.TrueUntil = max(first.TrueUntil, second.TrueUntil)
 	first.Fingerprints = joinFingerprints(first.Fingerprints, second.Fingerprints)
 	return first
 }

@@ -104,13 +104,13 @@ func (e *evaluation) evaluateRule(
 	if rule.Record != "" {
 		samples, err = e.recordSamples(ctx, rule)
 	} else {
-		result.Alerts, err = e.computeAlerts(ctx, rule, previous.Alerts)
+		result, err = e.computeAlerts(ctx, rule, previous)
 		samples = buildAlertSamples(result.Alerts, e.getQueryTime().UnixMilli())
 	}
 	if err != nil {
 		return result, err
 	}
-	if len(result.Alerts) > 0 {
+	if len(result.Alerts) > 0 || result.FalseUntil != 0 {
 		result.Query = rule.Expr
 	}
 	err = e.addSamples(&result, samples, previous)
@@ -124,19 +124,24 @@ func (e *evaluation) recordSamples(ctx context.Context, rule *rulefile.Rule) (pr
 		Eval(ctx, e.group.QueryOffset, e.time, runQuery, nil, e.group.Limit)
 }
 
-func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, previous []alert) ([]alert, error) {
+func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, earlier ruleState) (next ruleState, _ error) {
 	samples, err := e.runRuleQuery(ctx, rule)
 	if err != nil {
-		return nil, err
+		return next, err
 	}
-
+	if earlier.Query != rule.Expr {
+		earlier.clearProjections()
+	}
+	previous, projection := earlier.Alerts, e.newExpiryProjection(rule)
+	samples, next.FalseUntil = projection.projectAbsence(ctx, samples, earlier.FalseUntil)
 	active, err := e.expandAlerts(ctx, rule, samples, e.newAlertQuota(previous))
 	if err != nil {
-		return nil, err
+		return next, err
 	}
+	active = projection.projectPresence(ctx, active, previous)
 	maskers, err := e.listMaskers(ctx)
 	if err != nil {
-		return nil, err
+		return next, err
 	}
 	for _, current := range active {
 		current.Fingerprints = []uint32{e.ComputeFingerprint(current.Labels)}
@@ -147,11 +152,11 @@ func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, pre
 		err = finder.holdAlerts(ctx, unresolved)
 	})
 	e.setDelays(alerts, e.getTime())
-	next := ruleState{Alerts: e.pruneAlerts(alerts, true)}
+	next.Alerts = e.pruneAlerts(alerts, true)
 	if next.getSizeBytes() > e.getAlertLimitBytes()/2 { // The repetition of a resolution is optional.
 		next.Alerts = e.pruneAlerts(alerts, false)
 	}
-	return next.Alerts, err
+	return next, err
 }
 
 // addSamples sets result.Samples, and shows them to the later rules. Of several rules with one series, the first counts.
@@ -176,10 +181,14 @@ func (e *evaluation) addSamples(result *ruleState, samples promql.Vector, previo
 }
 
 func (e *evaluation) runRuleQuery(ctx context.Context, rule *rulefile.Rule) (samples promql.Vector, err error) {
+	return e.runRuleQueryAt(ctx, rule, e.getQueryTime())
+}
+
+func (e *evaluation) runRuleQueryAt(ctx context.Context, rule *rulefile.Rule, queryTime time.Time) (promql.Vector, error) {
 	if rule.LogQuery == nil {
-		return e.runPromQL(ctx, rule.Expr, e.getQueryTime())
+		return e.runPromQL(ctx, rule.Expr, queryTime)
 	}
-	return e.runLogQL(ctx, rule.LogQuery, e.getQueryTime())
+	return e.runLogQL(ctx, rule.LogQuery, queryTime)
 }
 
 func (e *evaluation) runLogQL(

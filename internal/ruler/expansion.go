@@ -55,6 +55,19 @@ func (e *evaluation) expandAlerts(
 	return byKey, err
 }
 
+// expandKnownAlerts is expandAlerts for the samples that give the labels of one of alerts.
+func (e *evaluation) expandKnownAlerts(
+	ctx context.Context, rule *rulefile.Rule, samples promql.Vector, alerts []*alert,
+) (map[string]*alert, error) {
+	quota := alertQuota{isKnown: map[string]bool{}}
+	for _, current := range alerts {
+		quota.isKnown[formatAlertKey(current)] = true
+	}
+	active, err := e.expandAlerts(ctx, rule, samples, &quota)
+	delete(active, formatAlertKey(newOverflowAlert(rule, 0))) // This quota has left out the other alerts, so they show no overflow.
+	return active, err
+}
+
 func formatAlertKey(current *alert) string { return labels.FromMap(current.Labels).String() }
 
 // alertExpander expands the templates of one rule.

@@ -106,10 +106,12 @@ func (w *inputWait) poll(ctx context.Context) (result inputs, delay time.Duratio
 
 // hasExpiredInputs reports whether retention can have removed records that a rule of g reads at queryTime.
 func (g *group) hasExpiredInputs(snapshot catalog.Snapshot, queryTime time.Time) bool {
-	return slices.ContainsFunc(g.Rules, func(rule *rulefile.Rule) bool {
-		return slices.ContainsFunc(rule.Selectors, func(selector rulefile.Selector) bool {
-			return snapshot.HasExpired(selector.Signal, queryTime.Add(-selector.Window).UnixNano())
-		})
+	return slices.ContainsFunc(g.Rules, func(rule *rulefile.Rule) bool { return readsExpiredTimes(rule, snapshot, queryTime) })
+}
+
+func readsExpiredTimes(rule *rulefile.Rule, snapshot catalog.Snapshot, queryTime time.Time) bool {
+	return slices.ContainsFunc(rule.Selectors, func(selector rulefile.Selector) bool {
+		return snapshot.HasExpired(selector.Signal, queryTime.Add(-selector.Window).UnixNano())
 	})
 }
 

@@ -30,12 +30,14 @@ type groupState struct {
 // ruleState is the result of one rule. A rule that was removed stays until its resolved alerts have been sent.
 type ruleState struct {
 	Key      string // Its name and labels, by which the state follows a rule through edits, as in Prometheus.
-	Query    string `cbor:",omitempty"` // Set with Alerts.
+	Query    string `cbor:",omitempty"` // Set with Alerts or FalseUntil.
 	Duration time.Duration
 	// With an Error, Samples and Alerts are those of the last success, and Samples are not stored again.
 	Error   string  `cbor:",omitempty"`
 	Samples []byte  `cbor:",omitempty"` // A remote write request.
 	Alerts  []alert `cbor:",omitempty"` // By labels, and then by time. Only the last of equal labels can be unresolved.
+	// FalseUntil is the query time through which an expiryProjection has shown Query to have no result.
+	FalseUntil int64 `cbor:",omitempty"`
 }
 
 func decodeState(record recordlog.Record) (*groupState, error) {

@@ -8,8 +8,14 @@ Known from the documents.
 
 **Cause.** The evaluation did not look at the snapshot's `RetainedFrom`.
 
-**Fix.** Partial: the evaluation is marked incomplete, in the rules API and in `epochstore_rule_evaluations_total`. Alerts still follow the remaining records. Holding every alert was
+**Fix.** Partial: the evaluation is marked incomplete, in the rules API and in `epochstore_rule_evaluations_total`. Holding every alert was
 rejected: with a range of 30 days and a retention of 14, each would stay for 16 days. Failing the rule would lose its pages.
+
+A condition that further records can change in only one direction is also evaluated at a later time: the present one plus the range minus the retention. That reads a subset of the records of each evaluation
+until then, so a true presence or a false absence is proven for all of them. The state keeps only that time, and no expired record. No proven result can lose a page or keep a false alert.
+
+**Open.** Other conditions follow the remaining records. An average or a comparison of two series needs the expired values, which retention has to delete. Records that expired before the
+rule's first evaluation are the same data as none.
 
 **Failed attempt** (a85bfa4e, undone). An alert whose syntax detected an absence stayed pending until its range had passed the expired times. When a condition became false, its last true
 evaluation was repeated, and the alert was held in the same way if that was false too. An independent model tester broke both halves, each with a worse result than this bug:
@@ -19,10 +25,9 @@ evaluation was repeated, and the alert was held in the same way if that was fals
 - A false alert for the range minus the retention. `sum(sum_over_time(requests[20s])) < 10 * sum(avg_over_time(requests[1d]))` fired while a sender stalled beyond `max_wait`. Its backlog made the
   repeated evaluation false, which was attributed to expiry.
 
-The syntax does not show whether a series had records in the expired times, so even a delay of `absent_over_time` alone postpones true pages. Not tried: storing the time of the last
-record that each alert's selectors have matched, and holding only if `RetainedFrom` has passed it.
+The syntax does not show whether a series had records in the expired times, so even a delay of `absent_over_time` alone postpones true pages.
 
-**Cost.** None.
+**Cost.** A second query in each evaluation of such a rule, while a presence is true or an absence is false. Two optional fields in the state, which a node of 0.5.0 drops.
 
-**Test.** `TestExpiryFiresNoAlertOnAnAbsence` has the expected failure, and `TestRangeIntoExpiredTimesIsIncomplete` covers the mark. `TestSpikeFiresAlthoughItsBaselineExceedsTheRetention` and
+**Test.** `TestExpiryChangesNoAlertOnAPresence`, seen failing on real processes, and `TestMonotonicity`. `TestExpiryFiresNoAlertOnAnAbsence` has the expected failure, and `TestRangeIntoExpiredTimesIsIncomplete` covers the mark. `TestSpikeFiresAlthoughItsBaselineExceedsTheRetention` and
 `TestBacklogResolvesAnAlertWhoseBaselineExceedsTheRetention` have the counterexamples, and were seen failing with the attempt.

@@ -3,6 +3,7 @@ package alerting_test
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,18 +79,72 @@ func TestBacklogResolvesAnAlertWhoseBaselineExceedsTheRetention(t *testing.T) {
 	waitForAlertCount(t, store, 0)
 }
 
+// writeCurrentSamples writes one sample of each of names.
+func writeCurrentSamples(t *testing.T, cluster *devcluster.Cluster, names ...string) error {
+	var request prompb.WriteRequest
+	for _, name := range names {
+		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
+			Labels:  []prompb.Label{{Name: "__name__", Value: name}, {Name: "job", Value: "ledger"}},
+			Samples: []prompb.Sample{{Value: 1, Timestamp: time.Now().Add(-5 * time.Second).UnixMilli()}},
+		})
+	}
+	body, err := request.Marshal()
+	requireSuccess(t, err)
+	return sendRequest(t, http.MethodPost, cluster.Nodes[0].URL+"/prometheus/api/v1/write", nil, snappy.Encode(nil, body))
+}
+
+func TestExpiryChangesNoAlertOnAPresence(t *testing.T) {
+	t.Parallel()
+	pages := startPager(t)
+	cluster, store := startExpiringCluster(t, pages, "20s")
+	const rules = `groups:
+- name: alerts
+  rules:
+  - {alert: Present, expr: "count_over_time(backups[1d]) > 0"}
+  - {alert: Edited, expr: "count_over_time(backups[1d]) > 0.5"}
+  - {alert: Absent, expr: "absent_over_time(backups[1d])"}
+  - {alert: RecentlyPresent, expr: "count_over_time(backups[50s]) > 0"}
+  - {alert: RecentlyAbsent, expr: "absent_over_time(backups[50s])"}
+  - {alert: NeverPresent, expr: "absent_over_time(restores[1d])"}
+`
+	// The sender continues with other metrics, so that no late origin holds an alert.
+	writeUntil := func(description string, names []string, isDone func() bool) {
+		t.Helper()
+		waittest.WaitUntil(t, 3*waitTimeout, description, func() bool { return writeCurrentSamples(t, cluster, names...) == nil && isDone() })
+	}
+	hasAlert := func(name commonmodel.LabelValue, status commonmodel.AlertStatus) bool {
+		return len(pages.listAlerts(commonmodel.LabelSet{"alertname": name}, status)) > 0
+	}
+	withBackups, withoutBackups := []string{"up", "backups"}, []string{"up"}
+	writeUntil("a sample is readable", withBackups, func() bool { return hasResult(t, store, "backups") })
+	putRules(t, store, rules)
+	writeUntil("the alerts fire", withBackups, func() bool {
+		return hasAlert("RecentlyPresent", commonmodel.AlertFiring) && hasAlert("NeverPresent", commonmodel.AlertFiring)
+	})
+	writeUntil("the samples have expired", withoutBackups, func() bool { return !hasResult(t, store, "count_over_time(backups[1d])") })
+	putRules(t, store, strings.Replace(rules, "> 0.5", "> 1e9", 1))
+	writeUntil("the edit and the end of the short range change their alerts", withoutBackups, func() bool {
+		return hasAlert("Edited", commonmodel.AlertResolved) && hasAlert("RecentlyPresent", commonmodel.AlertResolved) &&
+			hasAlert("RecentlyAbsent", commonmodel.AlertFiring)
+	})
+	for index, rule := range waitForEvaluation(t, store, time.Now())[0].Rules {
+		if expected := []int{1, 0, 0, 0, 1, 1}[index]; len(rule.Alerts) != expected || expected > 0 && len(rule.Alerts[0].WaitingFor) > 0 {
+			t.Errorf("rule=%s has alerts=%+v, expected %d that wait for nothing", rule.Name, rule.Alerts, expected)
+		}
+	}
+	if hasAlert("Present", commonmodel.AlertResolved) || hasAlert("Absent", commonmodel.AlertFiring) {
+		t.Errorf("expiry has changed an alert: %v", pages.listAlerts(nil, commonmodel.AlertResolved))
+	}
+}
+
+// The rule is loaded after the expiry, so no evaluation has seen the sample.
 func TestExpiryFiresNoAlertOnAnAbsence(t *testing.T) {
 	t.Parallel()
 	pages := startPager(t)
 	cluster, store := startExpiringCluster(t, pages, "20s")
 	const presenceQuery = "count_over_time(backups[1d])"
 	waittest.WaitForSuccess(t, waitTimeout, func() error { // Each attempt has a new time, because the previous can expire.
-		body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
-			Labels:  []prompb.Label{{Name: "__name__", Value: "backups"}, {Name: "job", Value: "ledger"}},
-			Samples: []prompb.Sample{{Value: 1, Timestamp: time.Now().Add(-5 * time.Second).UnixMilli()}},
-		}}}).Marshal()
-		requireSuccess(t, err)
-		err = sendRequest(t, http.MethodPost, cluster.Nodes[0].URL+"/prometheus/api/v1/write", nil, snappy.Encode(nil, body))
+		err := writeCurrentSamples(t, cluster, "backups")
 		if err == nil && !hasResult(t, store, presenceQuery) {
 			return errors.New("no epoch has a sample")
 		}

@@ -76,3 +76,40 @@ func TestFindThreshold(t *testing.T) {
 		}
 	}
 }
+
+func TestMonotonicity(t *testing.T) {
+	for expected, texts := range map[Direction][]string{
+		1: {
+			`count_over_time(a[3d]) > 0`, `sum by (job) (changes(a[3d])) >= 5`, `max(max_over_time(a[3d])) > -3`, `last_over_time(a[3d])`,
+			`sum(increase(a[3d])) > 0`, `count(count_over_time(a[3d]) > 2) > 1`, `resets(a[3d]) > 1 unless absent_over_time(b[5m])`,
+			`sum(rate({app="a"} |= "b" [3d])) > 2`, `(sum(count_over_time(a[3d])) or vector(0)) > 2`,
+		},
+		-1: {
+			`absent_over_time(a[3d])`, `absent_over_time(a[3d]) == 1 or absent(count_over_time(b[3d]) > 4)`,
+			`absent_over_time({app="a"} |= "b" [3d])`, `(sum(count_over_time({app="a"} |= "b" [3d])) or vector(0)) < 3`,
+			`(sum(increase(a[3d])) or vector(0)) == 0`,
+		},
+		0: {
+			`a > 0`, `absent(a)`, `count_over_time(a[3d]) < 5`, `count_over_time(a[3d]) == 5`, `count_over_time(a[3d]) > bool 0`,
+			`increase(a[3d]) > 5`, `avg_over_time(a[3d]) > 0`, `sum_over_time(a[3d]) > 0`, `sum(max_over_time(a[3d])) > 0`,
+			`min(count_over_time(a[3d])) > 1`, `topk(1, count_over_time(a[3d]))`, `count_over_time(a[3d] offset 1h) > 0`,
+			`count_over_time(a[3d] @ 5) > 0`, `count_over_time(a[3d:1m]) > 0`, `count_over_time(a[3d]) > 0 and b`,
+			`count_over_time(a[3d]) unless count_over_time(b[3d])`, `count_over_time(a[3d]) or on (job) count_over_time(b[3d])`,
+			`sum(a) > 3 * sum(avg_over_time(a[30d]))`, `sum(predict_linear(a[30d], 3600)) < 0`,
+			`(sum by (job) (count_over_time(a[3d])) or vector(0)) < 3`, `(sum(count_over_time(a[3d])) or vector(9)) < 3`,
+			`rate({app="a"} | unwrap b [3d]) > 0`, `count_over_time({app="a"} |= "b" [3d] offset 1h) > 0`,
+		},
+	} {
+		for _, text := range texts {
+			if actual := FindMonotonicity(parseTestRule(t, text), testParser); actual != expected {
+				t.Errorf("expression=%s has monotonicity=%d, expected %d", text, actual, expected)
+			}
+		}
+	}
+	rule := parseTestRule(t, `count_over_time(a[3d]) > 0`)
+	for template, expected := range map[string]Direction{"value": 1, "{{ $labels.job }}": 1, "{{ if gt $value 5.0 }}page{{ end }}": 0} {
+		if rule.Labels = map[string]string{"severity": template}; FindMonotonicity(rule, testParser) != expected {
+			t.Errorf("label template=%s does not give monotonicity=%d", template, expected)
+		}
+	}
+}
