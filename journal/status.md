@@ -42,8 +42,6 @@ The check against all 174 promises found 24 to hold and 4 broken by one bug, whi
 
 Leads that nobody has reproduced or listed:
 
-- `irate` gave 68 for a true 10 while two OTLP streams that differ only in their SDK's version overlapped.
-- A stale series stays visible if the dead server of a Prometheus pair had sent only one sample.
 - A rise of a gauge `failed_requests_per_second` gives a fleet-wide `no_anomaly`. Staggered scrapes may also mislead the detectors of pools, disks and backlogs.
 - A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
 - During a limited erasure of cards, a rule on another service recorded an additional series with a masked label.

@@ -65,3 +65,17 @@ func TestListingHasSeriesFromBeforeManyRestarts(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "listing_merges_series", violation)
 }
+
+// The second process starts at 570 s, and first exports 5 s after the last export of the first.
+func TestInstantRateOfOverlappingProcesses(t *testing.T) {
+	second := buildCounter(blocktest.Row{"scope_version": "2", "start_time": int(570e9)}, 10, 590, 900)
+	for _, row := range second {
+		row["value"] = row["value"].(int) - 5700
+	}
+	engine := newRowEngine(slices.Concat(buildCounter(blocktest.Row{"scope_version": "1"}, 10, 0, 586), second))
+	var violation error
+	if rate := evaluateTotals(t, engine, "sum(irate(m[5m]))", Steps{Start: 591_000, End: 591_000})[591_000]; rate > 20 {
+		violation = fmt.Errorf("irate=%g for two processes with a rate of 10", rate)
+	}
+	knownbugtest.ExpectFailure(t, "irate_spikes_at_short_overlap", violation)
+}

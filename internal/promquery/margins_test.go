@@ -87,6 +87,20 @@ func TestInstantQueryEqualsTheStepOfAnyRangeQuery(t *testing.T) {
 			}
 			return rows
 		},
+		"servers in a crash loop send one sample": func(random *rand.Rand) (rows []blocktest.Row) {
+			interval := []int{15, 30, 60}[random.IntN(3)]
+			newTemplate := func(name string) blocktest.Row {
+				return blocktest.Row{"remote_write": true, "attr.prometheus_replica": name}
+			}
+			for start := 0; start < historySeconds; {
+				end := start + 3*interval + random.IntN(900)
+				rows = append(rows, buildJitteredCounter(random, newTemplate("b"), 1e6, start, end, interval)...)
+				rows[len(rows)-1]["flags"] = block.FlagNoRecordedValue
+				rows = append(rows, buildJitteredCounter(random, newTemplate("a"), 1e6, end-2*interval, end, interval)[0])
+				start = end + interval + random.IntN(600)
+			}
+			return rows
+		},
 		"servers fail over": func(random *rand.Rand) (rows []blocktest.Row) {
 			interval := []int{15, 30, 60}[random.IntN(3)]
 			for replica := range 2 + random.IntN(2) {

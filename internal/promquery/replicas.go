@@ -149,12 +149,12 @@ func (s *storedSeries) mergeReplicas(decoder *sampleDecoder, merged []sample) (_
 		func(source *chunk) bool { return source.output.family.series.Monotonic }))
 	// A replica that fails to scrape a target sends a marker too, so the series ends only when no other has it.
 	for _, samples := range replicas {
-		for _, current := range samples {
+		for index, current := range samples {
 			if !current.isMarker() {
 				continue
 			}
 			var hasEnded bool
-			if current.time, hasEnded = findEndTime(replicas, current.time); hasEnded {
+			if current.time, hasEnded = findEndTime(replicas, samples[:index+1]); hasEnded {
 				merged = append(merged, current)
 			}
 		}
@@ -162,14 +162,15 @@ func (s *storedSeries) mergeReplicas(decoder *sampleDecoder, merged []sample) (_
 	return merged, nil
 }
 
-// findEndTime returns the time at which a marker at markerNanos ends the series: that at which the next sample of each
-// of replicas is overdue. It returns false if one has a sample until then.
-func findEndTime(replicas [][]sample, markerNanos int64) (endNanos int64, hasEnded bool) {
+// findEndTime returns the time at which the marker that ends markedSamples ends the series: that at which the next sample
+// of each of replicas is overdue. It returns false if one has a sample until then.
+func findEndTime(replicas [][]sample, markedSamples []sample) (endNanos int64, hasEnded bool) {
+	markerNanos := markedSamples[len(markedSamples)-1].time
 	endNanos = markerNanos
 	nextNanos := int64(math.MaxInt64)
 	for _, samples := range replicas {
 		next := sort.Search(len(samples), func(index int) bool { return samples[index].time > markerNanos })
-		dueNanos := findLastDueTime(samples[:next])
+		dueNanos := findDueTime(samples, next, findMaxAge(markedSamples))
 		if dueNanos >= markerNanos {
 			if endNanos = max(endNanos, dueNanos+nanosPerMilli); next < len(samples) && samples[next].time <= dueNanos {
 				return 0, false // If that is a marker, it decides.
@@ -195,17 +196,32 @@ func listValueTimes(samples []sample) []int64 {
 	return times
 }
 
-// findLastDueTime returns the time after which the successor of the sorted samples is overdue, if they end in a value.
-func findLastDueTime(samples []sample) (timeNanos int64) {
-	last := len(samples) - 1
-	if last < 0 || samples[last].isMarker() {
+// maxUnknownAge bounds the time between two samples of a replica whose earlier sample can be beyond the margin.
+const maxUnknownAge = int64(block.ReplicaMargin) / 2
+
+// findDueTime returns the time after which samples[next] is overdue, if its predecessor is a value. A replica that has
+// sent only that since its start or a long outage shows no interval. It then has peerMaxAge, that of another replica.
+func findDueTime(samples []sample, next int, peerMaxAge int64) (timeNanos int64) {
+	if next == 0 || samples[next-1].isMarker() {
 		return math.MinInt64
 	}
-	maxAge := int64(block.ReplicaMargin) / 2 // The sample before the first can be beyond the margin.
-	if last > 0 {
-		maxAge = block.GetMaxScrapeInterval(samples[last].time - samples[last-1].time)
+	lastNanos, limit := samples[next-1].time, max(maxUnknownAge, peerMaxAge)
+	switch maxAge := findMaxAge(samples[:next]); {
+	case next > 1 && maxAge <= limit:
+		return lastNanos + maxAge
+	case next < len(samples) && samples[next].time <= lastNanos+limit:
+		return samples[next].time
+	default:
+		return lastNanos + peerMaxAge
 	}
-	return samples[last].time + maxAge
+}
+
+// findMaxAge returns the nanoseconds after the last of the sorted samples within which the next is due.
+func findMaxAge(samples []sample) int64 {
+	if last := len(samples) - 1; last > 0 {
+		return block.GetMaxScrapeInterval(samples[last].time - samples[last-1].time)
+	}
+	return maxUnknownAge
 }
 
 // removeFalseResets removes the samples of a counter that are below a recent one of another replica, whose clock can

@@ -155,9 +155,13 @@ func TestMarkerEndsASeriesWhenTheOtherReplicaIsOverdue(t *testing.T) {
 		rows     []blocktest.Row
 		expected string
 	}{
-		"it fails with the target": {buildReplica("a", 1, 440), ""},
-		"it continues":             {buildReplica("a", 1, 470), "{} => 1"},
-		"it misses a scrape":       {slices.Concat(buildReplica("a", 1, 440), buildReplica("a", 466, 470)), "{} => 1"},
+		"it fails with the target":               {buildReplica("a", 1, 440), ""},
+		"it has sent one sample":                 {buildReplica("a", 436, 440), ""},
+		"it has sent one sample after an outage": {slices.Concat(buildReplica("a", 1, 60), buildReplica("a", 436, 440)), ""},
+		"it starts":                              {buildReplica("a", 436, 470), "{} => 1"},
+		"it starts with a longer interval":       {slices.Concat(buildReplica("a", 436, 440), buildReplica("a", 496, 500)), "{} => 1"},
+		"it continues":                           {buildReplica("a", 1, 470), "{} => 1"},
+		"it misses a scrape":                     {slices.Concat(buildReplica("a", 1, 440), buildReplica("a", 466, 470)), "{} => 1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			checkResults(t, slices.Concat(testCase.rows, ended), 480_000,

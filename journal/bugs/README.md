@@ -19,6 +19,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A gauge such as `max_rps` is taken for the requests](investigation-qualified-rate-gauge.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
+- [`irate` spikes when a process replaces another within one export interval](irate-spikes-at-short-overlap.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
@@ -459,6 +460,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One batch with many services stopped all flushes](many-services-stop-all-flushes.md)
 - [Thousands of tenants exhausted a replacement node](many-tenants-kill-replacement-node.md)
 - [A series outlived its staleness marker beside a dead Prometheus](marker-beside-dead-replica-is-dropped.md)
+- [A series outlived its staleness marker beside a Prometheus that had sent one sample](marker-beside-lone-sample-is-dropped.md)
 - [A mask restarted an alert, or kept its incident open](mask-changes-identity-of-alert.md)
 - [A mask made a JSON body invalid](mask-makes-json-body-invalid.md)
 - [A masked label matched another series](mask-matches-other-series.md)
