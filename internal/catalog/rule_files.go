@@ -26,7 +26,12 @@ type RuleFile struct {
 	Language     string `cbor:",omitempty"`
 	Content      []byte `cbor:",omitempty"` // One zstd frame.
 	UpdatedAt    int64  // Unix nanoseconds.
+	// GroupCreationSeconds has, for each group of Content, the Unix time of the first version of the file with that
+	// group, or zero if that is unknown. It is empty before model.Version060.
+	GroupCreationSeconds []int64 `cbor:",omitempty"`
 }
+
+func hasGroupCreationTimes(file RuleFile) bool { return len(file.GroupCreationSeconds) > 0 }
 
 func (f *RuleFile) getSizeBytes() int {
 	const overheadBytes = 64

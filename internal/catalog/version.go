@@ -36,6 +36,10 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Import != nil && c.Import.Metadata != nil && (len(c.Import.Metadata.LostIndexes) > 0 || c.Import.Metadata.HasErasedTimes) {
 		return model.Version060
 	}
+	if c.SetRuleFile != nil && hasGroupCreationTimes(*c.SetRuleFile) ||
+		c.Import != nil && c.Import.Metadata != nil && slices.ContainsFunc(c.Import.Metadata.RuleFiles, hasGroupCreationTimes) {
+		return model.Version060
+	}
 	if c.Pin != nil && len(c.Pin.Creators) > 0 || c.Recover != nil || c.Rollups != nil || c.Degrade != nil || c.SetLookupRoot != nil {
 		return model.Version050
 	}

@@ -74,9 +74,6 @@ func (s *Service) getRuleSets() map[string]*ruleSet {
 	for tenant, tenantFiles := range filesByTenant {
 		if sets[tenant] = c.sets[tenant]; sets[tenant] == nil || !slices.Equal(sets[tenant].files, tenantFiles) {
 			sets[tenant] = s.buildStoredRuleSet(tenantFiles)
-			if c.sets[tenant] != nil {
-				sets[tenant].setCreationTimes(c.sets[tenant], s.getTime())
-			}
 		}
 	}
 	c.files, c.sets = files, sets
@@ -150,6 +147,9 @@ func (s *Service) PutFile(ctx context.Context, tenant, name, language string, co
 		return client.RuleFile{}, model.Errorf(model.CodeTooLarge,
 			"the tenant would have group_count=%d and rule_count=%d; the limits are %d and %d",
 			total.GroupCount, total.RuleCount, maxTenantGroupCount, maxTenantRuleCount)
+	}
+	if s.options.Control.State().GetClusterVersion() >= model.Version060 {
+		parsed.GroupCreationSeconds = set.listCreationSeconds(parsed)
 	}
 	return parsed.describe(), s.options.Control.SetRuleFile(ctx, parsed.RuleFile)
 }

@@ -1,14 +1,13 @@
 package ruler
 
 import (
-	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 )
@@ -36,22 +35,17 @@ func TestRangeIntoExpiredTimesIsIncomplete(t *testing.T) {
 	}
 }
 
-func TestOnlyAGroupThatIsSeenToBeNewSkipsOlderRecords(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	previous := parseRuleSet(t, now.Add(-model.Day), "groups: [{name: old, rules: []}]")
-	for age, expected := range map[time.Duration]int64{0: now.UnixNano(), time.Hour: 0} {
-		set := parseRuleSet(t, now.Add(-age), "groups: [{name: old, rules: []}, {name: new, rules: []}]")
-		if set.setCreationTimes(previous, now); set.groups[0].createdAt != 0 || set.groups[1].createdAt != expected {
-			t.Errorf("age=%s gives created_at=%d and %d", age, set.groups[0].createdAt, set.groups[1].createdAt)
+func TestGroupKeepsItsCreationTimeThroughEdits(t *testing.T) {
+	set := parseRuleSet(t, time.Unix(1, 0), "groups: [{name: old, rules: []}]") // As release 0.5.0 has stored it.
+	for index, names := range [][]string{{"old", "second"}, {"third", "second", "old"}} {
+		content := "groups: [{rules: [], name: " + strings.Join(names, "}, {rules: [], name: ") + "}]"
+		file := parseRuleSet(t, time.Unix(int64(index+2), 0), content).files[0]
+		file.GroupCreationSeconds = set.listCreationSeconds(file)
+		set = newRuleSet([]*parsedFile{file}, time.Minute) // Like a node that starts, it has only the file.
+	}
+	for index, expected := range []int64{3e9, 2e9, 0} {
+		if current := set.groups[index]; current.createdAt != expected {
+			t.Errorf("group=%s has created_at=%d, expected %d", current.Name, current.createdAt, expected)
 		}
 	}
-}
-
-// A node that starts between the creation of a group and its first evaluation has no previous set.
-func TestNewGroupSkipsOlderRecordsAfterARestart(t *testing.T) {
-	var err error
-	if parseRuleSet(t, time.Unix(1e9, 0), "groups: [{name: new, rules: []}]").groups[0].createdAt == 0 {
-		err = errors.New("created_at=0, so the search for the group's last record reads every cold part")
-	}
-	knownbugtest.ExpectFailure(t, "new_group_waits_for_bucket_after_restart", err)
 }

@@ -42,7 +42,7 @@ type group struct {
 	tenant    string
 	key       string // A hash of the file and the name.
 	updatedAt time.Time
-	// createdAt, in Unix nanoseconds, precedes its records. It is zero unless this node has seen its creation.
+	// createdAt, in Unix nanoseconds, precedes its records. It is zero if it is unknown.
 	createdAt int64
 	index     int // In set.groups.
 	// upstreamBits has the index of each other group whose metrics it can read. It is nil without any. Lists would take
@@ -58,9 +58,12 @@ type group struct {
 func newRuleSet(files []*parsedFile, defaultInterval time.Duration) *ruleSet {
 	set := &ruleSet{files: files, groupsByKey: map[string]*group{}, producers: map[string][]producer{}}
 	for _, file := range files {
-		for _, definition := range file.groups {
-			key := fmt.Sprintf("%x", xxh3.Hash128(wire.Marshal([]string{definition.File, definition.Name})).Bytes())
+		for index, definition := range file.groups {
+			key := computeGroupKey(definition)
 			current := &group{Group: *definition, set: set, tenant: file.Tenant, key: key, updatedAt: time.Unix(0, file.UpdatedAt)}
+			if len(file.GroupCreationSeconds) == len(file.groups) {
+				current.createdAt = file.GroupCreationSeconds[index] * int64(time.Second)
+			}
 			current.Interval, current.index = cmp.Or(current.Interval, defaultInterval), len(set.groups)
 			set.groups, set.groupsByKey[key] = append(set.groups, current), current
 			for _, rule := range current.Rules {
@@ -74,16 +77,21 @@ func newRuleSet(files []*parsedFile, defaultInterval time.Duration) *ruleSet {
 	return set
 }
 
-// setCreationTimes takes the set that s replaces. A node that catches up can have missed the creation of a group.
-func (s *ruleSet) setCreationTimes(previous *ruleSet, now time.Time) {
-	const maxCatalogDelay = 10 * time.Second
-	for _, current := range s.groups {
-		if earlier := previous.groupsByKey[current.key]; earlier != nil {
-			current.createdAt = earlier.createdAt
-		} else if now.Sub(current.updatedAt) < maxCatalogDelay {
-			current.createdAt = current.updatedAt.UnixNano()
+func computeGroupKey(definition *rulefile.Group) string {
+	return fmt.Sprintf("%x", xxh3.Hash128(wire.Marshal([]string{definition.File, definition.Name})).Bytes())
+}
+
+// listCreationSeconds returns the catalog.RuleFile.GroupCreationSeconds of file, which changes s.
+func (s *ruleSet) listCreationSeconds(file *parsedFile) []int64 {
+	seconds := make([]int64, len(file.groups))
+	for index, definition := range file.groups {
+		createdAt := file.UpdatedAt
+		if earlier := s.groupsByKey[computeGroupKey(definition)]; earlier != nil {
+			createdAt = earlier.createdAt
 		}
+		seconds[index] = createdAt / int64(time.Second)
 	}
+	return seconds
 }
 
 // connectGroups sets upstreamBits and placementKey.

@@ -7,7 +7,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
 - [A limited erasure leaves its card number in the alert of another service](alert-of-other-service-keeps-erased-match.md)
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
-- [New rule groups did not start while the bucket was down](cold-rule-state-blocks-new-rules.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [A drained node is blamed for later failures](investigation-drained-node.md)
@@ -159,6 +158,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [No incident could be opened while a cold index was unreadable](cold-incident-index-blocks-new-incidents.md)
 - [A cold read tried only nodes without a route to the bucket](cold-read-tries-only-nodes-without-bucket.md)
 - [Reads waited a minute where a 503 was promised](cold-reads-hang-in-an-outage.md)
+- [New rule groups did not start while the bucket was down](cold-rule-state-blocks-new-rules.md)
 - [Two small faults of the command line](command-line-output.md)
 - [Three small faults of the command line, and an idle keyring](command-line-small-cases.md)
 - [The command line's window moved under a snapshot](command-line-times-under-snapshot.md)

@@ -49,11 +49,6 @@ func TestNewIncidentsAndGroupsNeedNoColdRecord(t *testing.T) {
 		requireSuccess(t, node.Start())
 		requireSuccess(t, cluster.WaitUntilReady(t.Context()))
 	}
-	for _, address := range cluster.ListURLs() { // A node recognizes a new group only once it has read the old ones.
-		waittest.WaitForSuccess(t, waitTimeout, func() error {
-			return sendRequest(t, http.MethodGet, address+"/prometheus/api/v1/rules", nil, nil)
-		})
-	}
 	isDown.Store(true)
 	for _, address := range cluster.ListURLs() {
 		waittest.WaitForSuccess(t, waitTimeout, func() error {
