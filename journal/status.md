@@ -22,7 +22,7 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. Open bugs break P63 and 
 
 1. Losses beside old disks, reverted VMs, and lost nodes that run on after a recovery.
 2. `accepted_loss_returns_after_resend` doubles rows. The exact fix, a rewrite of the returned part, was not tried.
-3. Leaks after `complete`: `alert_of_other_service_keeps_erased_match`, a regression of this release, and `recorded_label_keeps_unmatched_copy`.
+3. A leak after `complete`: `deleted_rule_keeps_unmatched_copy`.
 4. False `no_anomaly`: a release that stops calling a rare service, a gauge such as `max_rps`, and a first limit.
 5. `running_pod_without_records_is_unnoticed`, whose fix made healthy services lag and was undone, and the rest of `rules_ignore_expiry`.
 6. Fleet-wide investigations miss small incidents, and healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
@@ -44,7 +44,6 @@ Leads that nobody has reproduced or listed:
 
 - A rise of a gauge `failed_requests_per_second` gives a fleet-wide `no_anomaly`. Staggered scrapes may also mislead the detectors of pools, disks and backlogs.
 - A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
-- During a limited erasure of cards, a rule on another service recorded an additional series with a masked label.
 - The status said safe about 0.5 s after a voter was added, before a double fault.
 - A merge that divides an origin's rows, and the loss of one output, may double the resend of logs with times in milliseconds.
 - On starved CPUs, one spread snapshot lacked 13 s of batches without `X-Snapshot-Delay-Seconds`, and 54 streams needed over 2 minutes to resend cold rows after a recovery.

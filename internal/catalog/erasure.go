@@ -36,7 +36,7 @@ type Erasure struct {
 	Selector Selector
 	// SealedRules is encrypted with a key that only the nodes have, and that they delete in a final phase.
 	SealedRules  []byte        `cbor:",omitempty"`
-	SealedValues []SealedValue `cbor:",omitempty"` // Some that its attribute rules have masked. It only grows.
+	SealedValues []SealedValue `cbor:",omitempty"` // What it has collected from its rows. It only grows.
 	// AttributeHashes has one for the key of each attribute rule. It outlasts the erasure only if that has ended after
 	// it has masked rows, and before it has masked the quotes of their values.
 	AttributeHashes  []uint64 `cbor:",omitempty"`
@@ -86,6 +86,9 @@ type ErasureCounts struct {
 	HasRuleFileMatches bool `cbor:",omitempty"`
 	// HasOmittedValues is true if a limit has kept a value out of SealedValues, so that documents can still quote it.
 	HasOmittedValues bool `cbor:",omitempty"`
+	// HasOmittedMatches is HasOmittedValues for the other values of redact.ValueKind. HasUnattributedMatches is true if a
+	// derived record has then kept a match, which can be one of those.
+	HasOmittedMatches, HasUnattributedMatches bool `cbor:",omitempty"`
 	// LacksEarlierValues is true if an earlier erasure with one of its AttributeHashes has ended early. The values that
 	// only its rows had can no longer be collected.
 	LacksEarlierValues bool `cbor:",omitempty"`
@@ -171,6 +174,7 @@ type ErasureProgress struct {
 	LostParts                  int64 `cbor:",omitempty"`
 	HasIdentityMatches         bool  `cbor:",omitempty"`
 	HasRuleFileMatches         bool  `cbor:",omitempty"`
+	HasUnattributedMatches     bool  `cbor:",omitempty"` // Only with Erasure.HasOmittedMatches.
 
 	LabelMatches redact.LabelMatches `cbor:",omitzero"` // Only with Erasure.MasksResults.
 }
@@ -178,19 +182,21 @@ type ErasureProgress struct {
 // MaskCommand replaces a live Rewritten part, from the next epoch on, by one with the same rows and other values.
 // Earlier epochs keep the input.
 type MaskCommand struct {
-	Input            model.PartID
-	Output           Part
-	MaskedRows       int64
-	ChangedRows      Selector      `cbor:",omitzero"`
-	SealedValues     []SealedValue `cbor:",omitempty"`
-	HasOmittedValues bool          `cbor:",omitempty"` // See redact.ValueCollector.
-	MatchedRules     uint64        `cbor:",omitempty"` // Some of Erasure.UnmatchedRules.
+	Input             model.PartID
+	Output            Part
+	MaskedRows        int64
+	ChangedRows       Selector      `cbor:",omitzero"`
+	SealedValues      []SealedValue `cbor:",omitempty"`
+	HasOmittedValues  bool          `cbor:",omitempty"` // See redact.ValueCollector.
+	HasOmittedMatches bool          `cbor:",omitempty"`
+	MatchedRules      uint64        `cbor:",omitempty"` // Some of Erasure.UnmatchedRules.
 }
 
 // needsVersion060 reports whether c has a field that release 0.5.0 would ignore. c can be nil.
 func (c *ErasureCommand) needsVersion060() bool {
 	return c != nil && (c.Begin != nil && (c.Begin.AttributeHashes != nil || c.Begin.UnmatchedRules != 0) ||
-		c.Mask != nil && c.Mask.MatchedRules != 0)
+		c.Mask != nil && (c.Mask.MatchedRules != 0 || c.Mask.HasOmittedMatches ||
+			slices.ContainsFunc(c.Mask.SealedValues, func(value SealedValue) bool { return value.Kind != redact.KindValue })))
 }
 
 // ListErasures returns the erasures of all tenants, oldest first. The result is immutable.
@@ -298,6 +304,7 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 	e.LostParts, e.Wait = e.LostParts+progress.LostParts, ""
 	e.HasIdentityMatches = e.HasIdentityMatches || progress.HasIdentityMatches
 	e.HasRuleFileMatches = e.HasRuleFileMatches || progress.HasRuleFileMatches
+	e.HasUnattributedMatches = e.HasUnattributedMatches || progress.HasUnattributedMatches
 	e.LabelMatches = e.LabelMatches.Union(progress.LabelMatches)
 }
 

@@ -29,12 +29,26 @@ func (e *Erasure) GetScanSelector() *Selector {
 	return &e.Selector
 }
 
+// GetExpiredLogsEnd returns the time before which a result of a rule can come from logs of s that have expired, or
+// math.MinInt64. expiredTimes is those of its tenant.
+func (s *Selector) GetExpiredLogsEnd(expiredTimes SignalTimes) int64 {
+	if !s.HasSignal(model.Logs) || expiredTimes[model.Logs] <= s.Times.Start {
+		return math.MinInt64
+	}
+	return expiredTimes[model.Logs] + int64(maxResultDelay)
+}
+
+// IsLimited reports whether s lacks any signal, service or time of its tenant.
+func (s *Selector) IsLimited() bool {
+	return len(s.Signals) > 0 || len(s.Services) > 0 || s.Times != model.AllTime
+}
+
 func (c *contents) needsResultScan(erasure *Erasure) bool {
 	selector := &erasure.Selector
-	canHaveCopies := erasure.MaskedRows > 0
-	if len(selector.Signals) == 0 && len(selector.Services) == 0 && selector.Times == model.AllTime {
-		// The first scan has masked all that needs no key or context.
-		canHaveCopies = len(erasure.AttributeHashes) > 0 || len(erasure.SealedValues) > 0
+	// Without a limit, the first scan has masked all that needs no key and no collected value.
+	canHaveCopies := len(erasure.AttributeHashes) > 0 || len(erasure.SealedValues) > 0
+	if selector.IsLimited() {
+		canHaveCopies = erasure.MaskedRows > 0 || selector.GetExpiredLogsEnd(c.getExpiredTimes(selector.Tenant)) > math.MinInt64
 	}
 	if c.ClusterVersion < model.Version060 || erasure.Phase != ErasingRows || erasure.MasksResults || !canHaveCopies {
 		return false

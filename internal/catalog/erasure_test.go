@@ -121,6 +121,18 @@ func TestErasureRecordsThatTheValuesOfAllPartsExceedTheLimit(t *testing.T) {
 	}
 }
 
+func TestMatchesOfAnErasureDoNotDisplaceItsValues(t *testing.T) {
+	var values []SealedValue
+	for index := range redact.MaxQuotedValueCount + 1 {
+		values = append(values, SealedValue{Kind: redact.KindMatch, ID: [8]byte{1, byte(index), byte(index >> 8)}})
+	}
+	var erasure Erasure
+	erasure.addSealedValues(&MaskCommand{SealedValues: append(values, SealedValue{})}, model.Version060)
+	if !erasure.HasOmittedMatches || erasure.HasOmittedValues || len(erasure.SealedValues) != len(values) {
+		t.Errorf("counts=%+v and value_count=%d, expected only an omitted match", erasure.ErasureCounts, len(erasure.SealedValues))
+	}
+}
+
 func TestScanFollowsRowsThroughMergesAndSkipsLaterOnes(t *testing.T) {
 	f := newFixture(t)
 	flush := f.flushPart()

@@ -73,7 +73,8 @@ func (s *State) FindLastMaskEpoch(tenant string, epoch model.EpochNumber) (lastE
 
 // SealedValue is a redact.AttributeValue, encrypted like Erasure.SealedRules.
 type SealedValue struct {
-	RuleIndex int `cbor:",omitempty"`
+	Kind      redact.ValueKind `cbor:",omitempty"`
+	RuleIndex int              `cbor:",omitempty"`
 	ID        [8]byte
 	Text      []byte
 }
@@ -86,28 +87,33 @@ func (e *Erasure) addSealedValues(command *MaskCommand, version model.ClusterVer
 	if version < model.Version060 {
 		maxRuleValueCount, maxValueCount, maxBytes = 256, 1024, math.MaxInt
 	}
+	e.HasOmittedMatches = e.HasOmittedMatches || command.HasOmittedMatches
 	if e.HasOmittedValues = e.HasOmittedValues || command.HasOmittedValues; len(command.SealedValues) == 0 {
 		return
 	}
-	counts, isKnown, sizeBytes := map[int]int{}, map[[8]byte]bool{}, 0
+	var counts, sizeBytes [redact.ValueKindCount]int
+	ruleCounts, isKnown := map[[2]int]int{}, map[[8]byte]bool{}
 	values := slices.Concat(e.SealedValues, command.SealedValues)
 	e.SealedValues = values[:0]
 	for _, value := range values {
+		kind, ruleKey := value.Kind, [2]int{int(value.Kind), value.RuleIndex}
 		switch valueBytes := len(value.Text) - encryptionBytes; {
 		case isKnown[value.ID]:
-		case counts[value.RuleIndex] == maxRuleValueCount || len(isKnown) == maxValueCount ||
-			valueBytes > maxBytes-max(sizeBytes, 0):
-			e.HasOmittedValues = true
+		case ruleCounts[ruleKey] == maxRuleValueCount || counts[kind] == maxValueCount || valueBytes > maxBytes-max(sizeBytes[kind], 0):
+			e.HasOmittedValues = e.HasOmittedValues || kind == redact.KindValue
+			e.HasOmittedMatches = e.HasOmittedMatches || kind != redact.KindValue
 		default:
-			counts[value.RuleIndex]++
-			isKnown[value.ID], e.SealedValues, sizeBytes = true, append(e.SealedValues, value), sizeBytes+valueBytes
+			ruleCounts[ruleKey]++
+			counts[kind], sizeBytes[kind] = counts[kind]+1, sizeBytes[kind]+valueBytes
+			isKnown[value.ID], e.SealedValues = true, append(e.SealedValues, value)
 		}
 	}
 }
 
 // listUnfinishedAttributes returns the AttributeHashes that e keeps if it ends now.
 func (e *Erasure) listUnfinishedAttributes() []uint64 {
-	if e.IsRunning() && (e.Phase == DeletingCopies || len(e.SealedValues) == 0 && !e.HasOmittedValues) {
+	hasValues := slices.ContainsFunc(e.SealedValues, func(value SealedValue) bool { return value.Kind == redact.KindValue })
+	if e.IsRunning() && (e.Phase == DeletingCopies || !hasValues && !e.HasOmittedValues) {
 		return nil
 	}
 	return e.AttributeHashes

@@ -1,17 +1,26 @@
 package derived
 
 import (
+	"context"
+	"maps"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/logql/syntax"
 	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+	"github.com/epochstore/epochstore/internal/ruler/templates"
 )
 
 // ListRuleLabels returns how the rules of tenant set their labels. A file that does not parse is not evaluated, and so
@@ -33,16 +42,7 @@ func ListRuleLabels(files []catalog.RuleFile, tenant string, promQL parser.Parse
 }
 
 func describeRule(rule *rulefile.Rule, promQL parser.Parser) redact.RuleLabels {
-	result, text := redact.RuleLabels{Name: rule.GetName()}, rule.Expr
-	for name, value := range rule.Labels {
-		if rule.Alert != "" && strings.Contains(value, "{{") {
-			derivation := describeTemplate(name, value)
-			derivation.IsAlertTemplate = true
-			result.Derivations = append(result.Derivations, derivation)
-		} else {
-			result.FixedLabels = append(result.FixedLabels, name)
-		}
-	}
+	result, text := redact.RuleLabels{Name: rule.GetName(), Text: rule.Expr}, rule.Expr
 	if rule.LogQuery != nil {
 		text = rule.LogQuery.PromQL
 	}
@@ -59,15 +59,64 @@ func describeRule(rule *rulefile.Rule, promQL parser.Parser) redact.RuleLabels {
 		}
 		return nil
 	})
-	if rule.LogQuery != nil {
-		result.ReadsLogs, result.LogLabels = true, listResultLabels(expression)
-		for _, aggregation := range rule.LogQuery.Ranges {
-			for _, stage := range aggregation.Log.Stages {
-				addStage(&result, stage)
-			}
+	slices.Reverse(result.Derivations) // Inspect visits a call before its arguments.
+	for _, name := range slices.Sorted(maps.Keys(rule.Labels)) {
+		value := rule.Labels[name]
+		if result.Text += "\n" + value; rule.Alert != "" && strings.Contains(value, "{{") {
+			derivation := describeTemplate(name, value)
+			derivation.IsAlertTemplate, derivation.Compute = true, compileAlertTemplate(rule.Alert, value)
+			result.Derivations = append(result.Derivations, derivation)
+		} else {
+			result.FixedLabels = append(result.FixedLabels, name)
 		}
 	}
+	if result.ResultLabels = listResultLabels(expression); rule.LogQuery != nil {
+		addLogQueries(&result, rule.LogQuery)
+	}
 	return result
+}
+
+func addLogQueries(rule *redact.RuleLabels, query *syntax.Query) {
+	rule.ReadsLogs = true
+	for _, aggregation := range query.Ranges {
+		for _, stage := range aggregation.Log.Stages {
+			addStage(rule, stage)
+		}
+		rule.LogQueries = append(rule.LogQueries, func(ctx context.Context, rows *block.Block) (redact.LabelReader, error) {
+			return logql.NewLabelReader(ctx, &aggregation.Log, rows)
+		})
+		rule.LogServices = append(rule.LogServices, rulefile.Selector{Matchers: aggregation.Log.Matchers}.GetRequiredValue("service_name"))
+	}
+	if slices.Contains(rule.LogServices, "") {
+		rule.LogServices = nil
+	}
+}
+
+// compileAlertTemplate returns redact.Derivation.Compute. Its queries have no result.
+func compileAlertTemplate(alertName, text string) func(context.Context, map[string]string) string {
+	template, _ := templates.Compile(alertName, text) // rulefile.Parse has accepted it.
+	environment := &templates.Environment{
+		ExternalURL: new(url.URL),
+		RunQuery:    func(context.Context, string, time.Time) (promql.Vector, error) { return promql.Vector{}, nil },
+	}
+	return func(ctx context.Context, seriesLabels map[string]string) string {
+		value, _ := template.Expand(ctx, environment, promql.Sample{Metric: labels.FromMap(seriesLabels)}) // An error yields no alert.
+		return value
+	}
+}
+
+// compileReplacement returns redact.Derivation.Compute for the arguments of label_replace.
+func compileReplacement(destination, replacement, source, pattern string) func(context.Context, map[string]string) string {
+	expression, err := regexp.Compile("^(?s:" + pattern + ")$")
+	if err != nil { // Each evaluation fails.
+		return nil
+	}
+	return func(_ context.Context, seriesLabels map[string]string) string {
+		if match := expression.FindStringSubmatchIndex(seriesLabels[source]); match != nil {
+			return string(expression.ExpandString(nil, replacement, seriesLabels[source], match))
+		}
+		return seriesLabels[destination]
+	}
 }
 
 func appendCallDerivation(derivations []redact.Derivation, call *parser.Call) []redact.Derivation {
@@ -82,12 +131,20 @@ func appendCallDerivation(derivations []redact.Derivation, call *parser.Call) []
 	}
 	switch call.Func.Name {
 	case "label_replace": // The destination, the replacement, the source and the regular expression.
-		if !strings.Contains(arguments[1], "$") {
-			return append(derivations, redact.Derivation{Label: arguments[0]})
+		result := redact.Derivation{Label: arguments[0], Compute: compileReplacement(arguments[0], arguments[1], arguments[2], arguments[3])}
+		if strings.Contains(arguments[1], "$") {
+			result.Sources = arguments[2:3]
 		}
-		return append(derivations, redact.Derivation{Label: arguments[0], Sources: arguments[2:3]})
+		return append(derivations, result)
 	case "label_join": // The destination, the separator and the sources.
-		return append(derivations, redact.Derivation{Label: arguments[0], Sources: arguments[2:]})
+		joinSources := func(_ context.Context, seriesLabels map[string]string) string {
+			values := slices.Clone(arguments[2:])
+			for index, source := range values {
+				values[index] = seriesLabels[source]
+			}
+			return strings.Join(values, arguments[1])
+		}
+		return append(derivations, redact.Derivation{Label: arguments[0], Sources: arguments[2:], Compute: joinSources})
 	default:
 		return derivations
 	}

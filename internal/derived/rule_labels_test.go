@@ -2,7 +2,6 @@ package derived
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/redact"
@@ -34,6 +32,16 @@ var emailRule = redact.Rule{Attribute: "user.email"}
 // prepareResultMasker returns the Masker of the scan of results, after that of one log line of checkout.
 func prepareResultMasker(t *testing.T, rule redact.Rule, services []string, line string, rules ...any) *redact.Masker {
 	t.Helper()
+	return scanRows(t, rule, services, buildLine(line), rules...)
+}
+
+func buildLine(line string) *block.Block {
+	return blocktest.Build("tenant", model.Logs, blocktest.Row{"time": 1, "service": "checkout", "body": line})
+}
+
+// scanRows returns the Masker of the scan of results, after that of rows.
+func scanRows(t *testing.T, rule redact.Rule, services []string, rows *block.Block, rules ...any) *redact.Masker {
+	t.Helper()
 	content, _ := json.Marshal(map[string]any{"groups": []any{map[string]any{"name": "g", "rules": rules}}})
 	ruleLabels := ListRuleLabels([]catalog.RuleFile{{Name: "a", Content: zstd.EncodeTo(nil, content)}}, "",
 		parser.NewParser(parser.Options{}))
@@ -43,13 +51,11 @@ func prepareResultMasker(t *testing.T, rule redact.Rule, services []string, line
 	}
 	masker = masker.WithRuleLabels(ruleLabels).WithScope(redact.Scope{Services: services, ResultTimes: model.AllTime})
 	var collector redact.ValueCollector
-	masker.WithCollector(&collector).MaskBlock(blocktest.Build("tenant", model.Logs,
-		blocktest.Row{"time": 1, "service": "checkout", "body": line}))
-	var values []string
-	for _, value := range collector.Values {
-		values = append(values, value.Text)
+	maskedRows, counts := masker.WithCollector(&collector).MaskBlock(rows)
+	if err := masker.WithCollector(&collector).CollectCopies(t.Context(), rows, maskedRows, counts); err != nil {
+		t.Fatal(err)
 	}
-	return masker.WithQuotedValues(values).ForRuleRows()
+	return masker.WithCollectedValues(collector.Values).ForRuleRows()
 }
 
 func encodeSeries(seriesLabels labelMap) []byte {
@@ -66,6 +72,14 @@ func decodeSeries(t *testing.T, source string, payload []byte) *block.Block {
 		t.Fatal(err)
 	}
 	return batch.Records.ToBlock()
+}
+
+// listReportedLabels searches results, and a series of a sender with sentLabels.
+func listReportedLabels(t *testing.T, masker *redact.Masker, results *block.Block, gaps redact.CollectionGaps, sentLabels labelMap) []string {
+	t.Helper()
+	sentLabels["__name__"] = "m"
+	sentMatches := masker.FindLabelMatches(decodeSeries(t, "sender", encodeSeries(sentLabels)), gaps)
+	return sentMatches.Union(masker.FindLabelMatches(results, gaps)).ListUnexplained()
 }
 
 func newRecordingRule(name, expression string) any {
@@ -121,7 +135,7 @@ func TestLabelThatARuleDerivesLosesTheErasedValue(t *testing.T) {
 					t.Errorf("rows=%v, expected %v", actualRows, expectedRows)
 				}
 			}
-			if names := masker.FindLabelMatches(rows).ListUnexplained(); len(names) > 0 {
+			if names := listReportedLabels(t, masker, rows, redact.CollectionGaps{}, labelMap{"zone": series["zone"]}); len(names) > 0 {
 				t.Errorf("labels=%v are unexplained, expected none", names)
 			}
 			for source, changes := range map[string]labelMap{
@@ -147,7 +161,7 @@ func TestOnlyRecordedLabelsOfUnknownOriginAreReported(t *testing.T) {
 		newRecordingRule("moved", `label_replace(m, "instance", "$1", "user_email", "(.*)")`),
 	}
 	masker := prepareResultMasker(t, emailRule, nil, "user.email="+erasedAddress, rules...)
-	sentMatches := masker.FindLabelMatches(decodeSeries(t, "sender", encodeSeries(labelMap{"__name__": "m", "login": erasedAddress})))
+	sentMatches := masker.FindLabelMatches(decodeSeries(t, "sender", encodeSeries(labelMap{"__name__": "m", "login": erasedAddress})), redact.CollectionGaps{})
 	for _, testCase := range []struct {
 		name, metric, label, value string
 		isReported                 bool
@@ -166,7 +180,7 @@ func TestOnlyRecordedLabelsOfUnknownOriginAreReported(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			series := labelMap{"__name__": testCase.metric, testCase.label: testCase.value}
 			rows, counts := masker.MaskBlock(decodeSeries(t, ruleSource, encodeSeries(series)))
-			names := sentMatches.Union(masker.FindLabelMatches(rows)).ListUnexplained()
+			names := sentMatches.Union(masker.FindLabelMatches(rows, redact.CollectionGaps{})).ListUnexplained()
 			if counts.Changed > 0 || slices.Equal(names, []string{testCase.label}) != testCase.isReported || len(names) > 1 {
 				t.Errorf("changed_row_count=%d and labels=%v, expected 0 and is_reported=%v", counts.Changed, names, testCase.isReported)
 			}
@@ -180,7 +194,7 @@ func eraseRecordedLabel(t *testing.T, masker *redact.Masker, label, value string
 	series := labelMap{"__name__": "r", label: value}
 	_, isAlertMasked := masker.MaskLabels(series)
 	rows, counts := masker.MaskBlock(decodeSeries(t, ruleSource, encodeSeries(series)))
-	return isAlertMasked || counts.Changed > 0, slices.Contains(masker.FindLabelMatches(rows).ListUnexplained(), label)
+	return isAlertMasked || counts.Changed > 0, slices.Contains(masker.FindLabelMatches(rows, redact.CollectionGaps{}).ListUnexplained(), label)
 }
 
 func TestLabelWhoseSourceIsOnlyPossibleIsNeverMasked(t *testing.T) {
@@ -209,26 +223,5 @@ func TestLabelWhoseSourceIsOnlyPossibleIsNeverMasked(t *testing.T) {
 	masker := prepareResultMasker(t, idRule, nil, "id=admin", newLogRule(`pattern "<_> <copy>"`)...)
 	if isMasked, isReported := eraseRecordedLabel(t, masker, "copy", "/admin/users"); isMasked || isReported {
 		t.Errorf("a path has is_masked=%v and is_reported=%v, expected neither", isMasked, isReported)
-	}
-}
-
-func TestRecordedLabelThatEqualsNoCollectedValueIsMaskedOrReported(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		rules []any
-		value string
-	}{
-		"part":               {[]any{newRecordingRule("r", `label_replace(m, "copy", "$1", "user_email", "(.*)@.*")`)}, "asha.rao"},
-		"part, deleted rule": {[]any{newRecordingRule("other", "m")}, "asha.rao"},
-		"expired source":     {[]any{newRecordingRule("r", `label_replace(m, "copy", "$1", "user_email", "(.*)")`)}, "ravi@example.com"},
-		"longer capture":     {newLogRule(`pattern "<copy>"`), "user:" + erasedAddress},
-	} {
-		t.Run(name, func(t *testing.T) {
-			masker := prepareResultMasker(t, emailRule, nil, "user.email="+erasedAddress, testCase.rules...)
-			var violation error
-			if isMasked, isReported := eraseRecordedLabel(t, masker, "copy", testCase.value); !isMasked && !isReported {
-				violation = fmt.Errorf("value=%s is neither masked nor reported", testCase.value)
-			}
-			knownbugtest.ExpectFailure(t, "recorded_label_keeps_unmatched_copy", violation)
-		})
 	}
 }

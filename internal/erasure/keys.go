@@ -84,11 +84,11 @@ func openMasker(erasure *catalog.Erasure, key []byte) (*redact.Masker, error) {
 	// A result from before the end of the scan is masked with the other derived rows.
 	if erasure.Phase > catalog.ErasingRows && erasure.MaskedRows > 0 {
 		scope.UnmaskedUntil, scope.HasAllValues = math.MaxInt64, !erasure.HasOmittedValues
-		if erasure.RowsMaskedAt != 0 { // A node can lag behind the newest epoch.
+		if scope.LacksMatches = erasure.RowsMaskedAt == 0; !scope.LacksMatches { // A node can lag behind the newest epoch.
 			scope.UnmaskedUntil = erasure.RowsMaskedAt + int64(catalog.RecentEpochLifetime/4)
 		}
 	}
-	return masker.WithQuotedValues(values).WithScope(scope), nil
+	return masker.WithCollectedValues(values).WithScope(scope), nil
 }
 
 type keyEntry struct {

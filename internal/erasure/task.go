@@ -40,7 +40,9 @@ type scanResult struct {
 	IsLost       bool                // The part has no copy.
 	MatchedRules uint64              `cbor:",omitempty"`
 	LabelMatches redact.LabelMatches `cbor:",omitzero"`
-	SeriesSides  map[uint64]uint8    `cbor:",omitempty"` // By the hash of a series.
+	// HasUnattributedMatches is that of catalog.ErasureCounts.
+	HasUnattributedMatches bool             `cbor:",omitempty"`
+	SeriesSides            map[uint64]uint8 `cbor:",omitempty"` // By the hash of a series.
 }
 
 func (r *scanResult) countMatchedRows() (rowCount int64) {
@@ -57,6 +59,7 @@ func (r *scanResult) addTo(progress *catalog.ErasureProgress) {
 	}
 	progress.ScannedParts, progress.ScannedBytes = progress.ScannedParts+1, progress.ScannedBytes+r.ScannedBytes
 	progress.HasIdentityMatches = progress.HasIdentityMatches || r.IdentityRows > 0
+	progress.HasUnattributedMatches = progress.HasUnattributedMatches || r.HasUnattributedMatches
 	progress.LabelMatches = progress.LabelMatches.Union(r.LabelMatches)
 }
 
@@ -152,11 +155,9 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 	var counts redact.RowCounts
 	if s.Erasure.Phase == catalog.ErasingDerived {
 		rows, counts.Changed, err = s.options.MaskInternalRows(&s.Erasure, s.masker.WithCollector(&s.values), rows)
+		s.result.HasUnattributedMatches = s.Erasure.HasOmittedMatches && s.values.HasKeptMatches
 	} else {
-		rows, counts = s.masker.WithCollector(&s.values).MaskBlock(rows)
-	}
-	if s.Erasure.Phase == catalog.ErasingRows && s.Erasure.MasksResults {
-		s.result.LabelMatches = s.result.LabelMatches.Union(s.masker.FindLabelMatches(rows))
+		rows, counts, err = s.maskSentRows(ctx, rows)
 	}
 	s.result.IdentityRows += int64(counts.KeptIdentity)
 	if counts.Changed > 0 {
@@ -170,6 +171,21 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 		}
 	}
 	return maskedRows, err
+}
+
+// maskSentRows masks the rows of the tenant itself, and finds the labels that rules have copied from them.
+func (s *partScan) maskSentRows(ctx context.Context, rows *block.Block) (_ *block.Block, _ redact.RowCounts, err error) {
+	masker := s.masker.WithCollector(&s.values)
+	maskedRows, counts := masker.MaskBlock(rows)
+	if selector := &s.Erasure.Selector; s.Erasure.MasksResults {
+		s.result.LabelMatches = s.result.LabelMatches.Union(s.masker.FindLabelMatches(maskedRows, redact.CollectionGaps{
+			HasOmittedMatches: s.Erasure.HasOmittedMatches,
+			ExpiredLogsEnd:    selector.GetExpiredLogsEnd(s.state.GetExpiredTimes(selector.Tenant)),
+		}))
+	} else if s.Rewrites {
+		err = masker.CollectCopies(ctx, rows, maskedRows, counts)
+	}
+	return maskedRows, counts, err
 }
 
 func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {
@@ -187,15 +203,13 @@ func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {
 		return err
 	}
 	current, _ := s.state.GetErasure(s.Erasure.ID) // Without it, no value is known.
-	values := sealValues(s.values.Values, current.SealedValues, record.Key)
-	if len(current.SealedValues) == redact.MaxQuotedValueCount {
-		values = values[:min(len(values), 1)] // One shows that the limit is exceeded.
-	}
+	values := selectNewValues(s.values, &s.Erasure, s.state.GetClusterVersion())
 	err = s.options.Catalog.UpdateErasure(ctx, catalog.ErasureCommand{
 		ID: s.Erasure.ID, Step: s.Erasure.Step,
 		Mask: &catalog.MaskCommand{
 			Input: s.Part.ID, Output: output, MaskedRows: s.result.countMatchedRows(), ChangedRows: s.changedRows,
-			SealedValues: values, HasOmittedValues: s.values.HasOmittedValues,
+			SealedValues:     sealValues(values.Values, current.SealedValues, record.Key),
+			HasOmittedValues: values.HasOmittedValues, HasOmittedMatches: values.HasOmittedMatches,
 			MatchedRules: s.values.MatchedRules & s.Erasure.UnmatchedRules,
 		},
 	})

@@ -51,6 +51,8 @@ type RowCounts struct {
 	// KeptIdentity counts the rows whose service, host, source or instance the rules select. MaskBlock masks the
 	// resource, but keeps those names, by which parts are sorted and coverage knows the sender.
 	KeptIdentity int
+
+	isRowChanged []bool // Nil without a change.
 }
 
 func (c *RowCounts) addChangedRow(service []byte, timeNanos int64) {
@@ -76,10 +78,13 @@ func (m *Masker) MaskBlock(source *block.Block) (_ *block.Block, counts RowCount
 	origins, hasKeptIdentity := source.FindColumn(block.ColumnOrigin, block.Bytes), map[uint32]bool{}
 	times := source.GetTimes()
 	for row, code := range origins.Codes {
+		if !b.isSelected[row] { // The collector must not get its values.
+			continue
+		}
 		if _, isKnown := hasKeptIdentity[code]; !isKnown {
 			hasKeptIdentity[code] = m.selectsIdentity(source.Signal, origins.Dictionary.Get(code))
 		}
-		if hasKeptIdentity[code] && b.isSelected[row] {
+		if hasKeptIdentity[code] {
 			counts.KeptIdentity++
 		}
 		if b.isRowChanged[row] {
@@ -89,6 +94,7 @@ func (m *Masker) MaskBlock(source *block.Block) (_ *block.Block, counts RowCount
 	if counts.Changed == 0 {
 		return source, counts
 	}
+	counts.isRowChanged = b.isRowChanged
 	return block.Concatenate(b.buildBlock()), counts
 }
 
@@ -173,7 +179,7 @@ func (b *blockMasker) getExtraSchema(row int) *schema {
 func (b *blockMasker) maskColumn(columnIndex int) {
 	column := &b.source.Columns[columnIndex]
 	mask, name := b.selectMask(column.Name), column.Name
-	if mask == nil {
+	if mask == nil || !b.hasSelectedValue(column) {
 		return
 	}
 	if key, isAttribute := strings.CutPrefix(name, block.AttributePrefix); isAttribute {
@@ -204,6 +210,15 @@ func (b *blockMasker) maskColumn(columnIndex int) {
 		}
 		b.replaceValue(columnIndex, cell{name, row, value})
 	}
+}
+
+func (b *blockMasker) hasSelectedValue(column *block.Column) bool {
+	for valueIndex := range column.Len() {
+		if b.isSelected[column.GetRow(valueIndex)] {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *blockMasker) replaceValue(columnIndex int, replacement cell) {

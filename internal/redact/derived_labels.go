@@ -2,9 +2,12 @@ package redact
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/epochstore/epochstore/internal/block"
 )
 
 // A rule can move a value to a label that no attribute rule selects, as label_replace does. The results of rules
@@ -19,28 +22,35 @@ type Derivation struct {
 	// Sources are labels or keys. With HasUnknownSource, it can be any text of the input.
 	Sources          []string
 	HasUnknownSource bool
+	// Compute returns the value of Label for the other labels. It is nil for a stage of RuleLabels.LogQueries.
+	Compute func(ctx context.Context, labels map[string]string) string
 }
+
+// OpenLabelReader applies a log query to rows.
+type OpenLabelReader func(ctx context.Context, rows *block.Block) (LabelReader, error)
 
 // RuleLabels says from where the labels of the results of a recording or alerting rule come.
 type RuleLabels struct {
 	Name string // Of the metric or the alert.
+	Text string // Its expression and the values of its labels.
 	// Inputs are the metrics that it reads. With ReadsAnyRule, those can be the results of any other rule.
 	Inputs       []string
 	ReadsAnyRule bool
 	FixedLabels  []string
-	Derivations  []Derivation
-	// ReadsLogs is true for LogQL. LogLabels is then the labels of its result, or nil for any.
-	ReadsLogs bool
-	LogLabels []string
+	Derivations  []Derivation // Those with Compute are in the order of their evaluation.
+	// ResultLabels is a superset of the labels of the result of its expression, or nil for any.
+	ResultLabels []string
+	// ReadsLogs is true for LogQL. LogServices is then the services that LogQueries select, or nil for any.
+	ReadsLogs   bool
+	LogQueries  []OpenLabelReader
+	LogServices []string
 	// FlattensKeys is true if a label can be the path of a key in a log line, joined by '_'.
 	FlattensKeys bool
 }
 
-// readsLogFields reports whether a label of r can have the text of a log's body or attributes.
-func (r *RuleLabels) readsLogFields() bool {
-	return r.ReadsLogs && (r.LogLabels == nil || slices.ContainsFunc(r.LogLabels, func(name string) bool {
-		return !slices.Contains([]string{jobLabel, instanceLabel, "service_name", "level", "detected_level"}, name)
-	}))
+// canHaveLabel reports whether a result of r can have the label name.
+func (r *RuleLabels) canHaveLabel(name string) bool {
+	return r.ResultLabels == nil || slices.Contains(r.ResultLabels, name) || r.setsLabel(name)
 }
 
 // labelSource is the selected data from which a label can come.
@@ -63,20 +73,19 @@ func (s *resultSources) add(label string, source labelSource) (isChanged bool) {
 
 // labelProvenance is what the rules of a tenant say to one Masker. It is immutable.
 type labelProvenance struct {
-	rulesByName    map[string][]RuleLabels
-	sourcesByRule  map[string]*resultSources // Only of the rules that can have such a label.
-	readsLogFields bool
+	rules         []RuleLabels
+	rulesByName   map[string][]RuleLabels
+	sourcesByRule map[string]*resultSources // Only of the rules that can have such a label.
 }
 
 // WithRuleLabels returns a Masker that knows the recording and alerting rules of the tenant.
 func (m *Masker) WithRuleLabels(rules []RuleLabels) *Masker {
 	result := *m
 	result.templatedLabels = nil
-	result.provenance = labelProvenance{rulesByName: map[string][]RuleLabels{}, sourcesByRule: map[string]*resultSources{}}
+	result.provenance = labelProvenance{rules, map[string][]RuleLabels{}, map[string]*resultSources{}}
 	provenance := &result.provenance
 	for _, rule := range rules {
 		provenance.rulesByName[rule.Name] = append(provenance.rulesByName[rule.Name], rule)
-		provenance.readsLogFields = provenance.readsLogFields || rule.readsLogFields()
 		for _, derivation := range rule.Derivations {
 			if derivation.IsAlertTemplate {
 				result.templatedLabels = append(result.templatedLabels, derivation.Label)
@@ -132,7 +141,7 @@ func (m *Masker) findDerivationSource(sources *resultSources, derivation Derivat
 
 // hasContextPattern reports whether a pattern can miss its value once a rule has taken that out of any text.
 func (m *Masker) hasContextPattern() bool {
-	return slices.ContainsFunc(m.patterns, func(current pattern) bool { return current.needsContext && !current.isValue })
+	return slices.ContainsFunc(m.patterns, func(current pattern) bool { return current.needsContext && current.value == "" })
 }
 
 func (m *Masker) findLabelSource(sources *resultSources, name string) (_ labelSource, exists bool) {

@@ -1,6 +1,7 @@
 package redact_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -116,8 +117,9 @@ func TestErasureCollectsATemplateThatHasCutItsValue(t *testing.T) {
 	var collector redact.ValueCollector
 	masker := compileRules(t, redact.Rule{Value: "Asha Devi Rao"}).WithCollector(&collector)
 	masker.MaskBlock(decodePayload(t, otlp.FormatOTLP, model.Logs, payload))
-	if len(collector.Values) != 1 || !strings.HasPrefix(collector.Values[0].Text, sentence+" Asha Devi") {
-		t.Errorf("values=%v, expected only the first template", collector.Values)
+	expected := []redact.AttributeValue{{Kind: redact.KindMatch, Text: "Asha Devi Rao"}, {Text: sentence + " Asha Devi"}}
+	if !slices.Equal(collector.Values, expected) {
+		t.Errorf("values=%v, expected only the match and the first template", collector.Values)
 	}
 }
 

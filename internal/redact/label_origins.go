@@ -15,6 +15,9 @@ import (
 // MaxLabelNameCount limits each field of LabelMatches.
 const MaxLabelNameCount = 256
 
+// partSuffix follows a name in LabelMatches if the label has only a part of a value. A whole one needs its own explanation.
+const partSuffix = "*"
+
 // LabelMatches has the sorted names of labels in which selected values remain. The zero value is empty.
 type LabelMatches struct {
 	Explained []string `cbor:",omitempty"` // A sender or a current rule has set them from data that is not selected.
@@ -39,27 +42,41 @@ func (l LabelMatches) Union(other LabelMatches) LabelMatches {
 // ListUnexplained returns the names of the labels that can have a copy of a selected value.
 func (l LabelMatches) ListUnexplained() []string {
 	names := slices.DeleteFunc(slices.Clone(l.Recorded), func(name string) bool { return slices.Contains(l.Explained, name) })
-	return slices.Compact(slices.Sorted(slices.Values(append(names, l.Derived...))))
+	names = append(names, l.Derived...)
+	for index, name := range names {
+		names[index] = strings.TrimSuffix(name, partSuffix)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// CollectionGaps says which results of rules can come from values of the scope that an erasure has not collected.
+type CollectionGaps struct {
+	HasOmittedMatches bool  // See ValueCollector.
+	ExpiredLogsEnd    int64 // An earlier result can come from logs of the scope that have expired.
 }
 
 // FindLabelMatches searches a block of metrics that MaskBlock has returned. m is a result of ForRuleRows.
-func (m *Masker) FindLabelMatches(points *block.Block) (matches LabelMatches) {
+func (m *Masker) FindLabelMatches(points *block.Block, gaps CollectionGaps) (matches LabelMatches) {
 	origins, series := points.FindColumn(block.ColumnOrigin, block.Bytes), points.FindColumn(block.ColumnSeries, block.Bytes)
-	searcher := labelSearcher{Masker: m, valueMasker: m.forCollectedValues(), matches: &matches, hasValueByText: map[string]bool{}}
-	searcher.valueMasker.quotedValues = slices.DeleteFunc(slices.Clone(m.quotedValues), isShortNumber)
-	searcher.valueMasker.findsCards, searcher.valueMasker.patterns = m.findsCards, m.patterns
-	searcher.valueMasker.isProse, searcher.valueMasker.isUntruncated = true, true
-	isSelected, isVisited := m.scope.selectRows(points), map[[2]uint32]bool{}
+	searcher := labelSearcher{Masker: m, gaps: gaps, matches: &matches, hasValueByText: map[string]bool{}, valueMasker: &Masker{
+		key: m.key, findsCards: m.findsCards, patterns: m.patterns, isProse: true, isUntruncated: true,
+		quotedValues: slices.DeleteFunc(slices.Clone(m.quotedValues), isShortNumber),
+	}}
+	type resultKey struct {
+		originCode, seriesCode uint32
+		hasExpiredLogs         bool
+	}
+	isSelected, isVisited, times := m.scope.selectRows(points), map[resultKey]bool{}, points.GetTimes()
 	isOriginVisited := make([]bool, origins.Dictionary.Len())
 	isSeriesVisited := make([]bool, series.Dictionary.Len())
 	for row := range points.RowCount {
 		originCode, seriesCode := origins.Codes[row], series.Codes[row]
 		origin := origins.Dictionary.Get(originCode)
-		if isSelected[row] && !isVisited[[2]uint32{originCode, seriesCode}] {
-			isVisited[[2]uint32{originCode, seriesCode}] = true
+		if key := (resultKey{originCode, seriesCode, times[row] < gaps.ExpiredLogsEnd}); isSelected[row] && !isVisited[key] {
+			isVisited[key] = true
 			seriesLabels := readSeriesLabels(series.Dictionary.Get(seriesCode))
 			maps.Copy(seriesLabels, readOriginLabels(origin))
-			searcher.searchResult(seriesLabels)
+			searcher.searchResult(seriesLabels, key.hasExpiredLogs)
 		}
 		if isSelected[row] || isOriginVisited[originCode] && isSeriesVisited[seriesCode] || isRuleOrigin(origin) {
 			continue
@@ -102,6 +119,7 @@ func readOriginLabels(origin []byte) map[string]string {
 type labelSearcher struct {
 	*Masker
 	valueMasker    *Masker // It finds the collected values other than short numbers, and all matches of patterns.
+	gaps           CollectionGaps
 	matches        *LabelMatches
 	hasValueByText map[string]bool
 }
@@ -115,16 +133,33 @@ func (s labelSearcher) hasValue(text string) bool {
 	return hasValue
 }
 
-// addName adds name as PromQL spells it. The name itself can have a value.
-func (s labelSearcher) addName(names *[]string, name string) {
-	const maxNameLength = 100
-	name = strings.Map(func(character rune) rune {
+// isPartOfValue reports whether text is whole words of a collected value or match, and no short number.
+func (s labelSearcher) isPartOfValue(text string) bool {
+	const maxOccurrenceCount = 1024
+	if s.getPartIndex == nil || !isQuotable(text) || isShortNumber(text) {
+		return false
+	}
+	index := s.getPartIndex()
+	return slices.ContainsFunc(index.Lookup([]byte(foldText(text)), maxOccurrenceCount), func(start int) bool {
+		return !isInsideWord(index.Bytes(), start) && !isInsideWord(index.Bytes(), start+len(text))
+	})
+}
+
+// normalizeLabelName returns key as PromQL spells it.
+func normalizeLabelName(key string) string {
+	return strings.Map(func(character rune) rune {
 		if character < 0x80 && isAlphanumeric(byte(character)) {
 			return character
 		}
 		return '_'
-	}, s.valueMasker.MaskString(name))
-	if name = name[:min(len(name), maxNameLength)]; !slices.Contains(*names, name) {
+	}, key)
+}
+
+// addName adds name with suffix. The name itself can have a value.
+func (s labelSearcher) addName(names *[]string, name, suffix string) {
+	const maxNameLength = 100
+	name = normalizeLabelName(s.valueMasker.MaskString(name))
+	if name = name[:min(len(name), maxNameLength)] + suffix; !slices.Contains(*names, name) {
 		*names = append(*names, name)
 	}
 }
@@ -132,31 +167,51 @@ func (s labelSearcher) addName(names *[]string, name string) {
 func (s labelSearcher) searchSentLabels(seriesLabels map[string]string) {
 	for name, value := range seriesLabels {
 		if s.hasValue(value) {
-			s.addName(&s.matches.Explained, name)
+			s.addName(&s.matches.Explained, name, "")
+		}
+		if s.isPartOfValue(value) {
+			s.addName(&s.matches.Explained, name, partSuffix)
 		}
 	}
 }
 
-func (s labelSearcher) searchResult(seriesLabels map[string]string) {
+func (s labelSearcher) searchResult(seriesLabels map[string]string, hasExpiredLogs bool) {
 	rules := s.listRulesOf(seriesLabels)
+	lacksRows := s.gaps.HasOmittedMatches || hasExpiredLogs && (rules == nil || slices.ContainsFunc(rules, s.readsScopedLogs))
 	for name, value := range seriesLabels {
 		source, canBeDerived := s.findResultLabelSource(rules, name)
-		_, isCollected := slices.BinarySearch(s.valueMasker.quotedValues, foldText(value))
+		isCopiedField := source.attributeKey != ""
 		switch {
 		case isStructuralLabel(name):
-		case canBeDerived && isCollected, source.attributeKey != "" && s.appendQuotedRanges(nil, []byte(value)) != nil:
-			s.addName(&s.matches.Derived, name)
+		case s.copies[hashLabel(name, value)], canBeDerived && s.valueMasker.quotedValues.hasValue(value),
+			isCopiedField && s.appendQuotedRanges(nil, []byte(value)) != nil,
+			lacksRows && s.canHaveUncollectedValue(rules, name, value, isCopiedField):
+			s.addName(&s.matches.Derived, name, "")
 		case !s.hasValue(value):
+			if !slices.ContainsFunc(rules, func(rule RuleLabels) bool { return rule.canHaveLabel(name) }) && s.isPartOfValue(value) {
+				s.addName(&s.matches.Recorded, name, partSuffix)
+			}
 		case slices.ContainsFunc(rules, func(rule RuleLabels) bool { return rule.setsLabel(name) }):
-			s.addName(&s.matches.Explained, name)
+			s.addName(&s.matches.Explained, name, "")
 		default:
-			s.addName(&s.matches.Recorded, name)
+			s.addName(&s.matches.Recorded, name, "")
 		}
 	}
+}
+
+func (s labelSearcher) readsScopedLogs(rule RuleLabels) bool {
+	return rule.ReadsLogs && (rule.LogServices == nil ||
+		slices.ContainsFunc(rule.LogServices, func(service string) bool { return s.scope.hasService([]byte(service)) }))
+}
+
+// canHaveUncollectedValue reports whether the erasure would select the label in a row, and no rule has it as a constant.
+func (s labelSearcher) canHaveUncollectedValue(rules []RuleLabels, name, value string, isCopiedField bool) bool {
+	return (s.hasValue(value) || (isCopiedField || s.isSelectedLabel([]byte(name))) && isQuotable(value)) &&
+		!slices.ContainsFunc(rules, func(rule RuleLabels) bool { return strings.Contains(rule.Text, value) })
 }
 
 // setsLabel reports whether r takes the label name from elsewhere than a series with that label.
 func (r *RuleLabels) setsLabel(name string) bool {
-	return slices.Contains(r.FixedLabels, name) || r.ReadsLogs && (r.LogLabels == nil || slices.Contains(r.LogLabels, name)) ||
+	return slices.Contains(r.FixedLabels, name) || r.ReadsLogs && (r.ResultLabels == nil || slices.Contains(r.ResultLabels, name)) ||
 		slices.ContainsFunc(r.Derivations, func(derivation Derivation) bool { return derivation.Label == name })
 }

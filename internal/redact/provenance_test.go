@@ -22,11 +22,7 @@ import (
 func collectValues(masker *redact.Masker, rows *block.Block) *redact.Masker {
 	var collector redact.ValueCollector
 	masker.WithCollector(&collector).MaskBlock(rows)
-	var values []string
-	for _, collected := range collector.Values {
-		values = append(values, collected.Text)
-	}
-	return masker.WithQuotedValues(values)
+	return masker.WithCollectedValues(collector.Values)
 }
 
 func encodeSeries(seriesLabels map[string]string) []byte {

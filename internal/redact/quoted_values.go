@@ -2,8 +2,10 @@ package redact
 
 import (
 	"bytes"
+	"index/suffixarray"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tidwall/gjson"
 
@@ -13,7 +15,7 @@ import (
 // A report can quote the value of an attribute without its key, as in "Version 1.4.2 of checkout". An erasure therefore
 // collects the values that it masks by key, and masks those in documents too.
 
-// The limits on the collected values of an erasure, which the catalog holds.
+// The limits on the collected values of each ValueKind of an erasure, which the catalog holds.
 const (
 	MaxQuotedValueCount = 16384
 	MaxQuotedValueBytes = 4096
@@ -21,21 +23,40 @@ const (
 	minQuotedValueBytes = 3
 )
 
-// AttributeValue is a value that a rule has masked by its key or its context.
+// ValueKind says how an erasure has found a value. The values are stored on disk.
+type ValueKind uint8
+
+// The kinds. Only the first exists before model.Version060.
+const (
+	KindValue ValueKind = iota // A rule has masked it by its key or its context.
+	KindMatch                  // A pattern, a Value or the card rule has matched it.
+	KindCopy                   // It is the hash of a label. See CollectCopies.
+	ValueKindCount
+)
+
+// AttributeValue is a value that an erasure has collected.
 type AttributeValue struct {
+	Kind      ValueKind
 	RuleIndex int // Among the attribute rules.
 	Text      string
+}
+
+type valueKey struct {
+	kind ValueKind
+	text string
 }
 
 // ValueCollector has what a Masker has found. The zero value is empty.
 type ValueCollector struct {
 	Values []AttributeValue // They are distinct.
-	// HasOmittedValues is true if Values lacks one because of a limit.
-	HasOmittedValues bool
+	// HasOmittedValues is true if Values lacks one of KindValue because of a limit, and HasOmittedMatches for the other kinds.
+	HasOmittedValues, HasOmittedMatches bool
+	// HasKeptMatches is true if derived data has kept a match because that was not collected.
+	HasKeptMatches bool
 	// MatchedRules has bit n if the rule with index n, which has a Pattern or a Value, has matched.
-	MatchedRules uint64
-	totalBytes   int
-	isSeen       map[string]bool
+	MatchedRules       uint64
+	counts, totalBytes [ValueKindCount]int
+	isSeen             map[valueKey]bool
 }
 
 // WithCollector returns a Masker that adds to collector, and so is not safe for concurrent use.
@@ -77,20 +98,27 @@ func (c *ValueCollector) addElements(ruleIndex int, value gjson.Result, depth in
 }
 
 func (c *ValueCollector) addText(ruleIndex int, text string) {
-	if !isQuotable(text) || c.isSeen[text] {
+	if isQuotable(text) {
+		c.add(AttributeValue{RuleIndex: ruleIndex, Text: text})
+	}
+}
+
+func (c *ValueCollector) add(value AttributeValue) {
+	kind := value.Kind
+	if c.isSeen[valueKey{kind, value.Text}] {
 		return
 	}
-	if len(c.Values) == MaxQuotedValueCount || len(text) > MaxQuotedValueBytes ||
-		c.totalBytes+len(text) > MaxQuotedTotalBytes {
-		c.HasOmittedValues = true
+	if c.counts[kind] == MaxQuotedValueCount || len(value.Text) > MaxQuotedValueBytes ||
+		c.totalBytes[kind]+len(value.Text) > MaxQuotedTotalBytes {
+		c.HasOmittedValues, c.HasOmittedMatches = c.HasOmittedValues || kind == KindValue, c.HasOmittedMatches || kind != KindValue
 		return
 	}
 	if c.isSeen == nil {
-		c.isSeen = map[string]bool{}
+		c.isSeen = map[valueKey]bool{}
 	}
-	text = strings.Clone(text)
-	c.isSeen[text], c.Values, c.totalBytes = true, append(c.Values, AttributeValue{ruleIndex, text}),
-		c.totalBytes+len(text)
+	value.Text = strings.Clone(value.Text)
+	c.isSeen[valueKey{kind, value.Text}], c.Values = true, append(c.Values, value)
+	c.counts[kind], c.totalBytes[kind] = c.counts[kind]+1, c.totalBytes[kind]+len(value.Text)
 }
 
 // collectTemplate adds the template of body if that has a word of a masked value in which no rule finds the value.
@@ -126,6 +154,30 @@ func (m *Masker) collectSpanName(name, maskedName []byte) {
 func isQuotable(text string) bool {
 	return len(text) >= minQuotedValueBytes && !strings.Contains(text, maskPrefix) &&
 		text != "true" && text != "false" && text != "null"
+}
+
+// WithCollectedValues returns a Masker of derived data that knows all values of an erasure.
+func (m *Masker) WithCollectedValues(values []AttributeValue) *Masker {
+	var texts []string
+	var matches valueSet
+	copies := map[string]bool{}
+	for _, value := range values {
+		switch value.Kind {
+		case KindMatch:
+			matches = append(matches, foldText(value.Text))
+		case KindCopy:
+			copies[value.Text] = true
+		default:
+			texts = append(texts, value.Text)
+		}
+	}
+	slices.Sort(matches)
+	result := m.WithQuotedValues(texts)
+	result.collectedMatches, result.copies = matches, copies
+	result.getPartIndex = sync.OnceValue(func() *suffixarray.Index {
+		return suffixarray.New([]byte(strings.Join(slices.Concat(result.collectedValues, matches), "\x00")))
+	})
+	return result
 }
 
 // WithQuotedValues returns a Masker whose MaskProse and MaskJSON also mask values. Short numbers need their key if
@@ -169,6 +221,11 @@ func foldText[Text string | []byte](text Text) string {
 		}
 	}
 	return string(folded)
+}
+
+func (s valueSet) hasValue(text string) bool {
+	_, exists := slices.BinarySearch(s, foldText(text))
+	return exists
 }
 
 func (s valueSet) hasPrefix(prefix string) bool {

@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"index/suffixarray"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -63,11 +64,14 @@ type Masker struct {
 	lacksTerms bool
 	// quotedValues are those of an erasure, and documentValues those of the current document.
 	quotedValues, documentValues valueSet
-	collectedValues              valueSet        // quotedValues, and the short numbers that it lacks.
-	templatedLabels              []string        // Those of alerts that can be copies of their others.
-	provenance                   labelProvenance // See WithRuleLabels.
-	collector                    *ValueCollector // Optional.
-	tenantRules                  *Masker         // Optional. See WithTenantRules.
+	collectedValues              valueSet                  // quotedValues, and the short numbers that it lacks.
+	collectedMatches             valueSet                  // Of KindMatch.
+	copies                       map[string]bool           // Of KindCopy.
+	getPartIndex                 func() *suffixarray.Index // Optional. See isPartOfValue.
+	templatedLabels              []string                  // Those of alerts that can be copies of their others.
+	provenance                   labelProvenance           // See WithRuleLabels.
+	collector                    *ValueCollector           // Optional.
+	tenantRules                  *Masker                   // Optional. See WithTenantRules.
 	scope                        Scope
 	isProse                      bool       // See MaskProse.
 	isUntruncated                bool       // See MaskNote.
@@ -81,8 +85,8 @@ type pattern struct {
 	needsLuhn  bool
 	program    *syntax.Prog
 	ruleIndex  int
-	isValue    bool // Its rule has a Value.
-	digitCount int  // Of a Value that is a number.
+	value      string // The Value of its rule, or empty.
+	digitCount int    // Of a Value that is a number.
 	// needsContext is true if it can miss a value that it has matched in a row, once a report quotes that alone.
 	needsContext bool
 }
@@ -111,7 +115,7 @@ func Compile(rules []Rule, key []byte) (*Masker, error) {
 		}
 		if len(m.patterns) > patternCount {
 			added := &m.patterns[patternCount]
-			added.ruleIndex, added.isValue, added.digitCount = index, rule.Value != "", len(extractDigits(TrimValue(rule.Value)))
+			added.ruleIndex, added.value, added.digitCount = index, TrimValue(rule.Value), len(extractDigits(TrimValue(rule.Value)))
 		}
 	}
 	return m, nil

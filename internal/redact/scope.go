@@ -18,6 +18,8 @@ type Scope struct {
 	UnmaskedUntil int64
 	// HasAllValues is true if the quoted values are all that the attribute rules have selected in the scope.
 	HasAllValues bool
+	// LacksMatches is true if a node of release 0.5.0, which collects no match, can have masked the rows.
+	LacksMatches bool
 	// ResultTimes is those of the rows that rules have computed from the scope. See ForRuleRows.
 	ResultTimes model.TimeRange
 
@@ -25,6 +27,8 @@ type Scope struct {
 	isResult     bool  // See ForResult.
 	isRuleRows   bool  // See ForRuleRows.
 	isRuleOutput bool  // Every series is from a rule.
+	// needsCollectedMatch keeps each match that no row of the scope has had.
+	needsCollectedMatch bool
 }
 
 // WithScope returns a Masker with the rules of m for the records in scope.
@@ -45,7 +49,7 @@ func (m *Masker) WithReceiveTime(timeNanos int64) *Masker {
 }
 
 // ForResult returns the Masker of the series that a query has returned at timeNanos, or nil if it has read no unmasked
-// record of a limited scope. That Masker skips a series whose job is another service, and the values of attributes that
+// record of a limited scope. That Masker skips a series whose job is another service, and the values and matches that
 // no record of the scope has had.
 func (m *Masker) ForResult(timeNanos int64) *Masker {
 	switch scope := &m.scope; {
@@ -54,19 +58,22 @@ func (m *Masker) ForResult(timeNanos int64) *Masker {
 	case timeNanos >= scope.UnmaskedUntil || scope.UnmaskedUntil == 0:
 		return nil
 	default:
-		return m.WithScope(Scope{Services: scope.Services, HasAllValues: scope.HasAllValues, isResult: true, isRuleOutput: true})
+		return m.WithScope(Scope{
+			Services: scope.Services, HasAllValues: scope.HasAllValues, isResult: true, isRuleOutput: true,
+			needsCollectedMatch: !scope.LacksMatches,
+		})
 	}
 }
 
-// ForRuleRows returns the Masker of the samples that rules have recorded, or nil without Scope.ResultTimes. Apart from
-// the rules with a Value, it masks only the values that have been collected in the scope. Payloads must be from rules.
+// ForRuleRows returns the Masker of the samples that rules have recorded, or nil without Scope.ResultTimes. It masks
+// only the values that have been collected in the scope. Payloads must be from rules.
 func (m *Masker) ForRuleRows() *Masker {
 	if m.scope.ResultTimes.IsEmpty() {
 		return nil
 	}
 	return m.WithScope(Scope{
 		Signals: []model.Signal{model.Metrics}, Services: m.scope.Services, Times: m.scope.ResultTimes,
-		HasAllValues: true, isResult: true, isRuleRows: true, isRuleOutput: true,
+		HasAllValues: true, isResult: true, isRuleRows: true, isRuleOutput: true, needsCollectedMatch: true,
 	})
 }
 
@@ -83,8 +90,7 @@ func (m *Masker) isOutsideResultScope(value []byte) bool {
 	if !isQuotable(string(value)) { // Stored rows are kept in doubt.
 		return m.scope.isRuleRows
 	}
-	_, isCollected := slices.BinarySearch(m.collectedValues, foldText(value))
-	return !isCollected
+	return !m.collectedValues.hasValue(string(value))
 }
 
 func (s *Scope) isLimited() bool { return len(s.Signals) > 0 || !s.hasAllRecords() }

@@ -49,10 +49,6 @@ func (m *Masker) maskText(text []byte, isIdentifier bool) (maskedText []byte, is
 		if len(ranges) == 0 {
 			break
 		}
-		// See ForRuleRows.
-		if m.collector != nil && m.scope.isLimited() && (isIdentifier || m.provenance.readsLogFields && !m.isProse) {
-			m.collector.addRanges(text, ranges)
-		}
 		if passCount == maxPassCount {
 			return m.appendMask(nil, text, isIdentifier), true
 		}
@@ -99,36 +95,6 @@ func excludeDividedEscapes(ranges []byteRange, text []byte) []byteRange {
 	return ranges
 }
 
-// appendMatchRanges appends what the rules other than those of attributes find.
-func (m *Masker) appendMatchRanges(ranges []byteRange, text []byte) []byteRange {
-	if rangeCount := len(ranges); m.findsCards && len(text) >= minCardDigitCount {
-		ranges = m.dropUncollectedRanges(appendEncodedCardRanges(appendCardRanges(ranges, text), text), rangeCount, text)
-	}
-	for index := range m.patterns {
-		current, rangeCount := &m.patterns[index], len(ranges)
-		if ranges = current.appendRanges(ranges, text); !current.isValue {
-			ranges = m.dropUncollectedRanges(ranges, rangeCount, text)
-		}
-		if m.collector == nil || len(ranges) == rangeCount {
-			continue
-		}
-		if m.collector.MatchedRules |= 1 << current.ruleIndex; current.needsContext && !current.isValue && !m.isProse {
-			m.collector.addRanges(text, ranges[rangeCount:])
-		}
-	}
-	return ranges
-}
-
-// dropUncollectedRanges filters the ranges from firstIndex on for ForRuleRows.
-func (m *Masker) dropUncollectedRanges(ranges []byteRange, firstIndex int, text []byte) []byteRange {
-	if !m.scope.isRuleRows {
-		return ranges
-	}
-	return ranges[:firstIndex+len(slices.DeleteFunc(ranges[firstIndex:], func(match byteRange) bool {
-		return m.isOutsideResultScope(text[match.start:match.end])
-	}))]
-}
-
 func (m *Masker) appendFieldRanges(ranges []byteRange, text []byte) []byteRange {
 	if len(m.attributeKeys) == 0 || !m.isProse && !bytes.ContainsAny(text, `=:%\`) {
 		return ranges
@@ -159,7 +125,7 @@ func (p *pattern) appendRanges(ranges []byteRange, text []byte) []byteRange {
 	if p.automaton != nil && !p.automaton.Match(text) {
 		return ranges
 	}
-	if p.isValue {
+	if p.value != "" {
 		return p.appendValueRanges(ranges, text)
 	}
 	for _, match := range p.expression.FindAllSubmatchIndex(text, -1) {

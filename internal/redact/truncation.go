@@ -40,15 +40,17 @@ func (m *Masker) appendTruncatedRanges(ranges []byteRange, text []byte) []byteRa
 
 // measureValuePrefix returns the length of the longest suffix of text with which a selected value can start.
 func (m *Masker) measureValuePrefix(text []byte) (length int) {
-	for index := range m.patterns {
+	appliesRules := !m.scope.needsCollectedMatch
+	for index := 0; appliesRules && index < len(m.patterns); index++ {
 		length = max(length, measureMatchPrefix(m.patterns[index].program, text))
 	}
 	folded := foldText(text)
 	for start := range len(text) - length {
-		isCard := m.findsCards && isDigit(text[start]) && (start == 0 || !isDigit(text[start-1])) &&
+		isCard := appliesRules && m.findsCards && isDigit(text[start]) && (start == 0 || !isDigit(text[start-1])) &&
 			cardPrefixExpression.Match(text[start:]) && getCardLengths(text[start:]) != 0
 		if rest := folded[start:]; isCard ||
-			!isInsideWord(folded, start) && (m.quotedValues.hasPrefix(rest) || m.documentValues.hasPrefix(rest)) {
+			!isInsideWord(folded, start) &&
+				(m.quotedValues.hasPrefix(rest) || m.documentValues.hasPrefix(rest) || m.collectedMatches.hasPrefix(rest)) {
 			return len(text) - start
 		}
 	}

@@ -57,9 +57,11 @@ func (m *Masker) isUnrelatedAlert(value gjson.Result, context jsonContext) bool 
 	return isUnrelated
 }
 
-// forCollectedValues returns a Masker of documents that has no rules.
+// forCollectedValues returns a Masker of documents that masks only what the rows of the scope have had.
 func (m *Masker) forCollectedValues() *Masker {
-	return &Masker{key: m.key, quotedValues: m.quotedValues}
+	result := m.WithScope(Scope{needsCollectedMatch: true})
+	result.attributeKeys, result.documentValues, result.tenantRules = nil, nil, nil
+	return result
 }
 
 func (m *Masker) maskUnrelatedAlert(alert gjson.Result, context jsonContext) []byte {

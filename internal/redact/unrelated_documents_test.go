@@ -1,11 +1,17 @@
 package redact_test
 
 import (
+	"encoding/base64"
+	"fmt"
+	"math"
 	"regexp"
 	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"pgregory.net/rapid"
+
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -49,13 +55,62 @@ func TestLimitedErasureCollectsNoValueFromTheEvidenceOfAnotherService(t *testing
 	}
 }
 
-func TestLimitedErasureMasksItsCardInTheAlertOfAnotherService(t *testing.T) {
-	masker := compileRules(t, cardRule).WithScope(redact.Scope{Services: []string{"a"}})
-	rows := buildLogs(t, "note", "declined "+card)
-	if _, counts := masker.MaskBlock(rows); counts.Changed != 1 {
-		t.Fatalf("counts=%+v, expected one changed row within the scope", counts)
+func TestDerivedDataOutsideTheScopeLosesExactlyTheMatchesOfItsRows(t *testing.T) {
+	const otherCard = "5555555555554444"
+	spellCard := func(number string) []string {
+		return []string{
+			number, number[:4] + " " + number[4:8] + " " + number[8:12] + " " + number[12:],
+			number[:4] + "-" + number[4:8] + "-" + number[8:12] + "-" + number[12:], base64.StdEncoding.EncodeToString([]byte(number)),
+		}
 	}
-	masker = collectValues(masker, rows)
-	maskedDocument, _ := masker.MaskJSON([]byte(`{"Alerts":[{"service":"gateway","summary":"` + card + `"}]}`))
-	knownbugtest.ExpectFailure(t, "alert_of_other_service_keeps_erased_match", checkAbsence(string(maskedDocument), card))
+	type ruleCase struct {
+		rules           []redact.Rule
+		selected, other []string // The spellings of one value.
+	}
+	ruleCases := []ruleCase{
+		{[]redact.Rule{cardRule}, spellCard(card), spellCard(otherCard)},
+		{[]redact.Rule{{Pattern: `tok_\w+`}}, []string{"tok_a1"}, []string{"tok_a12"}},
+		{[]redact.Rule{{Pattern: `pin=(?P<value>\w+)`}}, []string{"pin=abcd"}, []string{"pin=efgh"}},
+		{
+			[]redact.Rule{{Value: "asha@example.com"}, {Value: "ravi@example.com"}},
+			[]string{"asha@example.com", "ASHA%40example.com"}, []string{"ravi@example.com"},
+		},
+	}
+	rapid.Check(t, func(generator *rapid.T) {
+		current := rapid.SampledFrom(ruleCases).Draw(generator, "rules")
+		drawText := func(texts []string) string { return rapid.SampledFrom(texts).Draw(generator, "text") }
+		column, text := drawText([]string{"body", "attr.note"}), drawText(current.other)
+		masker := collectValues(compileRules(t, current.rules...).WithScope(redact.Scope{
+			Services: []string{"checkout"}, UnmaskedUntil: math.MaxInt64, HasAllValues: true,
+		}), blocktest.Build("tenant", model.Logs,
+			blocktest.Row{"time": 1, "service": "checkout", column: "declined " + drawText(current.selected)},
+			blocktest.Row{"time": 1, "service": "ledger", column: "settled " + text}))
+		isSelected := rapid.Bool().Draw(generator, "is_selected")
+		if isSelected {
+			text = drawText(current.selected)
+		}
+		var collector redact.ValueCollector
+		masker = masker.WithCollector(&collector)
+		_, isChanged := masker.MaskJSON(fmt.Appendf(nil, drawText([]string{
+			`{"Alerts":[{"service":"gateway","summary":"for %s now"}]}`,
+			`{"Alerts":[{"service":"checkout"},{"service":"gateway","labels":"{a=\"%s\"}"}]}`,
+			`{"Findings":{"summary":"gateway declines %s"}}`,
+		}), text))
+		_, isLabelChanged := masker.ForResult(1).MaskLabels(map[string]string{"__name__": "r", "reference": text})
+		if isChanged != isSelected || isLabelChanged != isSelected || collector.HasKeptMatches == isSelected {
+			generator.Fatalf("text=%q has is_document_changed=%v, is_label_changed=%v and has_kept_matches=%v with is_selected=%v",
+				text, isChanged, isLabelChanged, collector.HasKeptMatches, isSelected)
+		}
+	})
+}
+
+func TestLimitedErasureCollectsNoValueFromTheResourceOfAnotherService(t *testing.T) {
+	var collector redact.ValueCollector
+	masker := compileRules(t, cardRule, redact.Rule{Attribute: "instance"}, redact.Rule{Attribute: "service.instance.id"}).
+		WithScope(redact.Scope{Services: []string{"checkout"}}).WithCollector(&collector)
+	masker.MaskBlock(decodeSeries(t, "sender", encodeSeries(map[string]string{"__name__": "m", "job": "ledger", "instance": "ledger-7"})))
+	masker.MaskBlock(blocktest.Build("tenant", model.Logs, blocktest.Row{"time": 1, "service": "ledger", "attr." + card: "a"}))
+	if len(collector.Values) > 0 {
+		t.Errorf("values=%v, expected none", collector.Values)
+	}
 }

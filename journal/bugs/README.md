@@ -5,7 +5,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 ## Open
 
 - [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
-- [A limited erasure leaves its card number in the alert of another service](alert-of-other-service-keeps-erased-match.md)
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
@@ -23,7 +22,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
-- [A recorded label keeps a copy that matches no collected value](recorded-label-keeps-unmatched-copy.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
@@ -44,6 +42,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A read of a damaged log entry discarded the node at once (open for a restart)](damaged-entry-discards-node.md)
 - [A damaged cold object cannot be repaired](damaged-object-has-no-other-copy.md)
 - [`declare-lost` beside an old disk loses batches](declare-lost-beside-old-disk.md)
+- [The series of a former rule can keep a copy of an erased value](deleted-rule-keeps-unmatched-copy.md)
 - [An erasure of many distinct values is incomplete](erasure-incomplete-above-256-values.md)
 - [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
@@ -114,6 +113,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One bad URL made the agent quarantine valid batches, or stop](agent-with-one-bad-url.md)
 - [An alert was paged with the cause of an unrelated fault](alert-gets-cause-of-unrelated-fault.md)
 - [Listings of alerts and answers of MCP tools reserved no memory](alert-listing-exceeds-memory.md)
+- [A limited erasure left its card number in the alert of another service](alert-of-other-service-keeps-erased-match.md)
 - [Every alert bypassed Alertmanager's `group_wait`](alerts-bypass-group-wait.md)
 - [No alert fired for two failures that remove a node's metrics](alerts-miss-absent-metrics.md)
 - [Three failures had no firing alert](alerts-miss-lasting-failures.md)
@@ -565,6 +565,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Rebalancing left some parts in one zone](rebalancing-skips-second-zone.md)
 - [A reboot during a drain left groups without fault tolerance](reboot-during-drain-loses-fault-tolerance.md)
 - [A recorded change was missing or misdated](recorded-change-is-missing.md)
+- [A recorded label kept a copy that matches no collected value](recorded-label-keeps-unmatched-copy.md)
 - [Protobuf records of another signal got a plain 200](records-of-another-signal-get-200.md)
 - [A stream could not skip its lost sequences after 10 minutes or a retirement](recovered-stream-cannot-skip.md)
 - [A recovery dropped a redaction rule and did not say so](recovery-drops-rules.md)

@@ -1,16 +1,19 @@
-# A limited erasure leaves its card number in the alert of another service
+# A limited erasure left its card number in the alert of another service
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester, as a regression of the [fix that keeps such alerts](limited-erasure-masks-alerts-of-other-services.md).
 
-**Symptom.** `--cards --service checkout` masked a number in the logs of checkout. Alerts of `shop/checkout` and `gateway` kept the same number, and the status listed nothing as remaining.
+**Symptom.** `--cards --service checkout` masked a number in the logs of checkout. An alert of `gateway` kept the same number, and the erasure was `complete`.
+In the other direction, a rule on another service recorded an additional series with a masked label.
 
-**Cause.** The job `shop/checkout` counted as another service. The alert of another service loses only collected values, and matches that need no context are collected only from identifiers, or if a LogQL rule reads log fields.
+**Cause.** Matches were collected only from identifiers, or if a LogQL rule read log fields. So the alerts of other services lost no match, and the states of rules lost every match.
+The search for senders' names also collected values from the resources of unselected services.
 
-**Fix.** Partial: a job whose part after the namespace is a selected service counts as that service. The alert of `gateway` still keeps the number. Collecting every match of a limited erasure was not built; it needs a result
-for more than the 16,384 values that an erasure can hold. Applying the pattern to every alert again would irreversibly mask the IDs of other services.
+**Fix.** One rule in `redact/matches.go`: an erasure collects each match that it masks in a row, a card also as its digits, and derived data that can be from outside its scope loses exactly those.
+Matches have their own limit. Above it the erasure is `incomplete` only if such data has kept a match.
 
-**Cost.** None.
+**Cost.** Up to 2 MiB more in the catalog while an erasure runs. Before `finalize-upgrade`, a limited erasure is `incomplete` above 256 matches.
 
-**Test.** The case "its job" of `TestLimitedErasureKeepsTheAlertsOfOtherServices`, seen failing. `TestLimitedErasureMasksItsCardInTheAlertOfAnotherService` has the expected failure.
+**Test.** `TestDerivedDataOutsideTheScopeLosesExactlyTheMatchesOfItsRows`, `TestLimitedErasureCollectsNoValueFromTheResourceOfAnotherService`, and on real processes
+`TestAlertOfAnotherServiceLosesOnlyTheMatchesOfTheErasedRows`, which failed without the fix.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Only a collected value is reported.
 
-**Cost.** A copy whose rows have really expired [is missed](recorded-label-keeps-unmatched-copy.md).
+**Cost.** None. A copy whose logs have really expired [is told by its time](recorded-label-keeps-unmatched-copy.md).
 
 **Test.** `TestOnlyRecordedLabelsOfUnknownOriginAreReported`, which failed without the fix.

@@ -13,6 +13,6 @@ every derived label under a pattern with a context, and every substring of a col
 **Fix.** A label is masked only if its rule names a selected key as its source, and loses only whole values. The suffix of a flattened key, as in `order_id`, is no such proof.
 A label of a possible source is kept, and makes the erasure `incomplete` if it equals a collected value that is no short number.
 
-**Cost.** A real copy of a possible source needs a second erasure, and [some copies](recorded-label-keeps-unmatched-copy.md) are missed.
+**Cost.** A real copy of a possible source needs a second erasure, and [some copies](deleted-rule-keeps-unmatched-copy.md) are missed.
 
 **Test.** `TestLabelWhoseSourceIsOnlyPossibleIsNeverMasked` and `TestOnlyRecordedLabelsOfUnknownOriginAreReported`, which failed without the fix.

@@ -9,13 +9,13 @@ Status: fixed
 **Cause.** Nothing told from which field the label of a result comes.
 
 **Fix.** The tenant's rules are analyzed for the labels that they derive from a selected key, also through other rules. The scan of results, which an unlimited erasure now has too,
-masks the collected values in those. A limited pattern also collects its matches in logs if a LogQL rule can return them.
+masks the collected values in those.
 
 Any other recorded label with a selected value is kept. It makes the erasure `incomplete`, unless a current rule sets it or a sender's metric has such a value under that name.
 Masking every equal label was rejected, because `namespace` often equals `app`. The time of a rule file cannot tell a changed rule, because evaluations are dated before it.
 
-Masking labels of a possible source [was a loss](erasure-masks-unrelated-recorded-labels.md). [Some copies](recorded-label-keeps-unmatched-copy.md) are still missed. A changed LogQL rule without `by` is taken at its present text.
+Masking labels of a possible source [was a loss](erasure-masks-unrelated-recorded-labels.md). [Some copies](deleted-rule-keeps-unmatched-copy.md) are still missed. A changed LogQL rule without `by` is taken at its present text.
 
-**Cost.** If a tenant has rules, an erasure by attribute or context reads its metrics twice. A limited one by pattern is `incomplete` above 16,384 values if a LogQL rule returns fields of logs.
+**Cost.** If a tenant has rules, an erasure by attribute or context reads its metrics twice.
 
 **Test.** `TestLabelThatARuleDerivesLosesTheErasedValue`, `TestOnlyRecordedLabelsOfUnknownOriginAreReported`, and `TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed`, which failed without the fix.

@@ -47,19 +47,23 @@ func (c *testCluster) listSeries(name string) string {
 func TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, startBucket(t))
-	c.sendGauge(map[string]any{"user.email": address, "account": "acct77", "app": "shop", "namespace": "shop"})
+	c.sendGauge(map[string]any{"user.email": address, "account": "acct77", "app": "shop", "namespace": "shop", "login": "ravi.k/7"})
 	putRules := func(rules string) {
 		_, err := c.PutRuleFile(t.Context(), "rules", "", []byte(`groups: [{name: g, interval: 1s, rules: [`+rules+`]}]`))
 		requireSuccess(t, err)
 	}
 	const keptRules = `{record: by_namespace, expr: 'sum by (namespace) (depth)'},
+		{record: by_person, expr: 'sum by (person) (label_replace(depth, "person", "$1", "login", "(.*)/.*"))'},
 		{record: by_customer, expr: 'sum by (customer) (label_replace(depth, "customer", "$1", "user_email", "(.*)"))'}`
 	putRules(keptRules + `, {record: by_payer, expr: 'sum by (payer) (label_join(depth, "payer", "", "account"))'}`)
 	waittest.WaitUntil(t, waitTimeout, "the rules have recorded their series", func() bool {
-		return strings.Contains(c.listSeries("by_customer"), address) && strings.Contains(c.listSeries("by_payer"), "acct77")
+		return strings.Contains(c.listSeries("by_customer"), address) && strings.Contains(c.listSeries("by_payer"), "acct77") &&
+			strings.Contains(c.listSeries("by_person"), "ravi.k")
 	})
 	putRules(keptRules)
-	expectedReasons, ids := map[string]string{"user.email": "", "app": "", "account": "labels=[payer]"}, map[string]string{}
+	expectedReasons, ids := map[string]string{
+		"user.email": "", "app": "", "account": "labels=[payer]", "login": "labels=[person]",
+	}, map[string]string{}
 	for attribute := range expectedReasons {
 		erasure, err := c.StartErasure(t.Context(), client.ErasureRequest{
 			ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Attribute: attribute}},

@@ -210,6 +210,11 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 				"the rows are masked",
 				redact.MaxQuotedValueCount, redact.MaxQuotedTotalBytes, redact.MaxQuotedValueBytes))
 	}
+	if entry.HasUnattributedMatches {
+		result.Remaining = append(result.Remaining, fmt.Sprintf("the matches in the selected rows exceed value_count=%d, "+
+			"total_bytes=%d or size_bytes=%d, and an alert or incident outside the scope has a match that can be one of them; "+
+			"check those, and erase it by value", redact.MaxQuotedValueCount, redact.MaxQuotedTotalBytes, redact.MaxQuotedValueBytes))
+	}
 	if entry.LacksEarlierValues && entry.Phase == catalog.ErasureComplete {
 		result.Remaining = append(result.Remaining,
 			"an earlier erasure has masked rows with one of the attributes and "+

@@ -1,0 +1,78 @@
+package redact
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+)
+
+// A pattern also matches the data of other services and times. An erasure therefore collects each match that it masks
+// in a row, and derived data that can come from outside its scope loses only those.
+
+// appendMatchRanges appends what the rules other than those of attributes find.
+func (m *Masker) appendMatchRanges(ranges []byteRange, text []byte) []byteRange {
+	if rangeCount := len(ranges); m.findsCards && len(text) >= minCardDigitCount {
+		ranges = m.selectMatches(appendEncodedCardRanges(appendCardRanges(ranges, text), text), rangeCount, text, normalizeCard)
+	}
+	for index := range m.patterns {
+		current, rangeCount := &m.patterns[index], len(ranges)
+		if ranges = m.selectMatches(current.appendRanges(ranges, text), rangeCount, text, current.normalizeMatch); m.collector == nil ||
+			len(ranges) == rangeCount {
+			continue
+		}
+		if m.collector.MatchedRules |= 1 << current.ruleIndex; current.needsContext && current.value == "" && !m.isProse {
+			m.collector.addRanges(text, ranges[rangeCount:])
+		}
+	}
+	return ranges
+}
+
+// selectMatches collects or filters the ranges from firstIndex on. normalize gives the spellings of a value one text.
+func (m *Masker) selectMatches(ranges []byteRange, firstIndex int, text []byte, normalize func([]byte) string) []byteRange {
+	if m.scope.needsCollectedMatch {
+		return ranges[:firstIndex+len(slices.DeleteFunc(ranges[firstIndex:], func(match byteRange) bool {
+			spelling := text[match.start:match.end]
+			isKept := !m.isCollectedMatch(string(spelling)) && !m.isCollectedMatch(normalize(spelling)) &&
+				subtractMasks([]byteRange{match}, text) != nil
+			if isKept && m.collector != nil {
+				m.collector.HasKeptMatches = true
+			}
+			return isKept
+		}))]
+	}
+	if m.collector != nil && !m.isProse {
+		for _, match := range ranges[firstIndex:] {
+			if spelling := text[match.start:match.end]; !bytes.Contains(spelling, []byte(maskPrefix)) {
+				m.collector.add(AttributeValue{Kind: KindMatch, Text: string(spelling)})
+				m.collector.add(AttributeValue{Kind: KindMatch, Text: normalize(spelling)})
+			}
+		}
+	}
+	return ranges
+}
+
+func (m *Masker) isCollectedMatch(text string) bool {
+	return m.collectedMatches.hasValue(text) || m.collectedValues.hasValue(text)
+}
+
+func (p *pattern) normalizeMatch(match []byte) string {
+	if p.value != "" {
+		return p.value
+	}
+	return string(match)
+}
+
+// normalizeCard returns the digits of a card number with separators, with an exponent or in base64, or else match.
+func normalizeCard(match []byte) string {
+	if digits := extractDigits(string(match)); digits != "" {
+		return digits
+	}
+	if number, err := strconv.ParseFloat(string(match), 64); err == nil {
+		return strconv.FormatFloat(number, 'f', -1, 64)
+	}
+	decoded := decodeBase64(bytes.TrimRight(match, "="))
+	if cards := appendCardRanges(nil, decoded); len(cards) > 0 {
+		return normalizeCard(decoded[cards[0].start:cards[0].end])
+	}
+	return string(match)
+}

@@ -1,0 +1,13 @@
+# The series of a former rule can keep a copy of an erased value
+
+Status: limit
+
+**Found by** the developers, in the code.
+
+**Symptom.** After a `complete` erasure, a label keeps a short number, a respelled value or a part of a word, if its rule has been changed or deleted. It also keeps a capture of a `pattern` or `regexp` stage from expired logs.
+
+**Cause.** [Finding a copy](recorded-label-keeps-unmatched-copy.md) needs both the rule and the row, and one of them no longer exists. `code="500"` is then the same data whether it was a CVV or a status.
+
+**Attempts.** Masking such labels [destroyed unrelated ones](erasure-masks-unrelated-recorded-labels.md). Reporting them all would make every erasure `incomplete` after any change of a rule.
+
+**Test.** `TestShortNumberOfADeletedRuleIsReported`, an expected failure.
