@@ -89,6 +89,8 @@ type ErasureCounts struct {
 	// HasOmittedMatches is HasOmittedValues for the other values of redact.ValueKind. HasUnattributedMatches is true if a
 	// derived record has then kept a match, which can be one of those.
 	HasOmittedMatches, HasUnattributedMatches bool `cbor:",omitempty"`
+	// HasLongerAddresses is that of redact.ValueCollector. It is false before model.Version060.
+	HasLongerAddresses bool `cbor:",omitempty"`
 	// LacksEarlierValues is true if an earlier erasure with one of its AttributeHashes has ended early. The values that
 	// only its rows had can no longer be collected.
 	LacksEarlierValues bool `cbor:",omitempty"`
@@ -175,6 +177,7 @@ type ErasureProgress struct {
 	HasIdentityMatches         bool  `cbor:",omitempty"`
 	HasRuleFileMatches         bool  `cbor:",omitempty"`
 	HasUnattributedMatches     bool  `cbor:",omitempty"` // Only with Erasure.HasOmittedMatches.
+	HasLongerAddresses         bool  `cbor:",omitempty"`
 
 	LabelMatches redact.LabelMatches `cbor:",omitzero"` // Only with Erasure.MasksResults.
 }
@@ -195,6 +198,7 @@ type MaskCommand struct {
 // needsVersion060 reports whether c has a field that release 0.5.0 would ignore. c can be nil.
 func (c *ErasureCommand) needsVersion060() bool {
 	return c != nil && (c.Begin != nil && (c.Begin.AttributeHashes != nil || c.Begin.UnmatchedRules != 0) ||
+		c.Progress != nil && c.Progress.HasLongerAddresses ||
 		c.Mask != nil && (c.Mask.MatchedRules != 0 || c.Mask.HasOmittedMatches ||
 			slices.ContainsFunc(c.Mask.SealedValues, func(value SealedValue) bool { return value.Kind != redact.KindValue })))
 }
@@ -305,6 +309,7 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 	e.HasIdentityMatches = e.HasIdentityMatches || progress.HasIdentityMatches
 	e.HasRuleFileMatches = e.HasRuleFileMatches || progress.HasRuleFileMatches
 	e.HasUnattributedMatches = e.HasUnattributedMatches || progress.HasUnattributedMatches
+	e.HasLongerAddresses = e.HasLongerAddresses || progress.HasLongerAddresses
 	e.LabelMatches = e.LabelMatches.Union(progress.LabelMatches)
 }
 

@@ -40,9 +40,9 @@ type scanResult struct {
 	IsLost       bool                // The part has no copy.
 	MatchedRules uint64              `cbor:",omitempty"`
 	LabelMatches redact.LabelMatches `cbor:",omitzero"`
-	// HasUnattributedMatches is that of catalog.ErasureCounts.
-	HasUnattributedMatches bool             `cbor:",omitempty"`
-	SeriesSides            map[uint64]uint8 `cbor:",omitempty"` // By the hash of a series.
+	// These are those of catalog.ErasureCounts.
+	HasUnattributedMatches, HasLongerAddresses bool             `cbor:",omitempty"`
+	SeriesSides                                map[uint64]uint8 `cbor:",omitempty"` // By the hash of a series.
 }
 
 func (r *scanResult) countMatchedRows() (rowCount int64) {
@@ -60,6 +60,7 @@ func (r *scanResult) addTo(progress *catalog.ErasureProgress) {
 	progress.ScannedParts, progress.ScannedBytes = progress.ScannedParts+1, progress.ScannedBytes+r.ScannedBytes
 	progress.HasIdentityMatches = progress.HasIdentityMatches || r.IdentityRows > 0
 	progress.HasUnattributedMatches = progress.HasUnattributedMatches || r.HasUnattributedMatches
+	progress.HasLongerAddresses = progress.HasLongerAddresses || r.HasLongerAddresses
 	progress.LabelMatches = progress.LabelMatches.Union(r.LabelMatches)
 }
 
@@ -159,6 +160,7 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 	} else {
 		rows, counts, err = s.maskSentRows(ctx, rows)
 	}
+	s.result.HasLongerAddresses = s.values.HasLongerAddresses && s.state.GetClusterVersion() >= model.Version060
 	s.result.IdentityRows += int64(counts.KeptIdentity)
 	if counts.Changed > 0 {
 		s.result.MatchedRows[info.Signal] += int64(counts.Changed)

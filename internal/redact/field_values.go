@@ -27,9 +27,7 @@ var (
 	tupleExpression = regexp.MustCompile(
 		`^[\w.]*\([bru]?(?:'(?:[^'\\\n]|\\.)*'|"(?:[^"\\\n]|\\.)*")` +
 			`(?:[^()'"\n]|'(?:[^'\\\n]|\\.)*'|"(?:[^"\\\n]|\\.)*"|\([^()\n]*\))*\)`)
-	// recordValueExpression matches the value of a member of a record of C#, and what follows it.
-	recordValueExpression = regexp.MustCompile(`^([^=\n{}"]+?)(?:, \w+ = | \})`)
-	nextFieldExpression   = regexp.MustCompile(`^[\w.%\[\]-]+(?:[=:]|!=)`)
+	nextFieldExpression = regexp.MustCompile(`^[\w.%\[\]-]+(?:[=:]|!=)`)
 )
 
 // skipColorCodes returns the offset after the color codes at offset.
@@ -108,7 +106,7 @@ func (s *layerScan) findValue(start int, isJSON bool) (value byteRange, end int)
 		return byteRange{start, start}, start
 	}
 	quoteOffset := start
-	if stringPrefixExpression.Match(text[start:min(start+2, len(text))]) {
+	if hasStringPrefix(text[start:]) {
 		quoteOffset++
 	}
 	switch end = start; text[quoteOffset] {
@@ -146,6 +144,21 @@ func (s *layerScan) findValue(start int, isJSON bool) (value byteRange, end int)
 	}
 	wordEnd := s.findWordEnd(operatorEnd, end)
 	return byteRange{start, end + len(trimClosingBrackets(text[end:wordEnd]))}, wordEnd
+}
+
+// hasStringPrefix reports whether text starts with the prefix of a string. A capital and an apostrophe also start a
+// name such as N'Diaye, so the next quote must then close the string.
+func hasStringPrefix(text []byte) bool {
+	if !stringPrefixExpression.Match(text[:min(2, len(text))]) {
+		return false
+	}
+	if text[0] >= 'a' || text[1] != '\'' {
+		return true
+	}
+	text = text[:min(MaxQuotedValueBytes, len(text))]
+	end, isClosed := findClosingQuote(text, 2, '\'')
+	return isClosed && (end+1 == len(text) || followsString[text[end+1]] || text[end+1] == '"' ||
+		text[end+1] == '\'' && !precedesQuotation[text[end-1]])
 }
 
 // skipApostrophes returns the quote that closes a value whose first one is at end. An apostrophe is doubled, as in SQL, or

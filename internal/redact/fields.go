@@ -32,6 +32,7 @@ type jsonLiteral struct {
 type frame struct {
 	key         []byte // Empty for an element of an array.
 	isJSONArray bool
+	isRecord    bool // It starts like one of C#, whose unquoted values can have spaces.
 	// In prose, an object such as {"field": "key", "value": 1} has the number of the key, from 1, and the value's
 	// offset.
 	keyNumber, valueStart int
@@ -91,9 +92,9 @@ type layerScan struct {
 	*layer
 	firstFrame int
 	key        fieldKey // The last one.
-	// The escapes outside strings before backslashEnd, percentEnd and doubledQuoteEnd have been scanned.
-	backslashEnd, percentEnd, doubledQuoteEnd int
-	quotations                                quotationState
+	// The escapes outside strings before backslashEnd and percentEnd have been scanned.
+	backslashEnd, percentEnd int
+	quotations               quotationState
 }
 
 func (f *fieldScanner) scan(current *layer) {
@@ -132,7 +133,10 @@ func (s *layerScan) scanSyntax(offset int) int {
 	case ',':
 		s.scanArrayElement(offset + 1)
 	case '"', '\'':
-		s.scanDoubledQuotes(offset)
+		if end := s.findDoubledQuoteEnd(offset); end > offset {
+			s.scanLayer(s.getKey(offset), s.decodeDoubledQuotes, byteRange{offset + 1, end})
+			return end + 1
+		}
 		if end := skipSpacesBackward(s.text, offset); offset == 0 || offset == s.key.valueStart ||
 			isInContainer && strings.IndexByte("{[,", s.text[end-1]) >= 0 {
 			return s.scanString(offset)
@@ -152,23 +156,6 @@ func (s *layerScan) scanSyntax(offset int) int {
 		}
 	}
 	return offset + 1
-}
-
-// scanDoubledQuotes scans the field of CSV in which offset starts a key of JSON, as in "{""key"": 1}".
-func (s *layerScan) scanDoubledQuotes(offset int) {
-	text := s.text
-	if offset < s.doubledQuoteEnd || offset+2 >= len(text) || text[offset] != '"' || text[offset+1] != '"' || !isKeyByte(text[offset+2]) ||
-		!bytes.HasSuffix(text[:skipSpacesBackward(text, offset)], []byte("{")) {
-		return
-	}
-	start, end := s.doubledQuoteEnd+bytes.LastIndexByte(text[s.doubledQuoteEnd:offset], '"')+1, offset
-	for ; end < len(text) && (text[end] != '"' || bytes.HasPrefix(text[end:], []byte(`""`))); end++ {
-		if text[end] == '"' {
-			end++
-		}
-	}
-	s.doubledQuoteEnd = end
-	s.scanLayer(nil, s.decodeDoubledQuotes, byteRange{start, end})
 }
 
 func (s *layerScan) findWordStart(offset int) int {
@@ -203,7 +190,7 @@ func (s *layerScan) openFrame(offset int) {
 	if len(s.frames) >= maxFrameCount && len(s.frames) > s.firstFrame { // Brackets that never close.
 		s.frames = s.frames[:len(s.frames)-1]
 	}
-	s.frames = append(s.frames, frame{key: s.getKey(offset), isJSONArray: s.text[offset] == '[' &&
+	s.frames = append(s.frames, frame{key: s.getKey(offset), isRecord: startsRecord(s.text[offset:]), isJSONArray: s.text[offset] == '[' &&
 		s.visitLiteral != nil &&
 		(offset == s.key.valueStart && s.key.isJSON || s.isInJSONArray() ||
 			skipSpacesBackward(s.text, offset) == 0 && json.Valid(s.text))})
@@ -290,31 +277,12 @@ func (s *layerScan) isHashEntry(keyEnd, operator int) bool {
 		valueStart < len(s.text) && (s.text[valueStart] == '"' || s.text[valueStart] == '\'')
 }
 
-// isSpacedValue reports whether "key = value" has a literal at valueStart. In SQL, an unquoted word is a column or a
-// parameter, so one counts only in braces, as in a record of C#, or in a line that starts with its key.
-func (s *layerScan) isSpacedValue(keyEnd, valueStart int) bool {
-	if valueStart == len(s.text) || bytes.IndexByte(s.text[keyEnd:valueStart], '\n') >= 0 {
-		return false
-	}
-	first, keyStart := s.text[valueStart], s.findKeyStart(keyEnd+1)
-	return first == '"' || first == '\'' || isDigit(first) || stringPrefixExpression.Match(s.text[valueStart:min(valueStart+2, len(s.text))]) ||
-		(isLetter(first) || first == '+' || first >= utf8.RuneSelf) &&
-			(len(s.frames) > s.firstFrame || keyStart == 0 || s.text[keyStart-1] == '\n')
-}
-
-// isRecordMember reports whether the key before keyEnd is in a record of C#, whose unquoted values can have spaces.
-func (s *layerScan) isRecordMember(keyEnd, operator int) bool {
-	prefix := s.text[:s.findKeyStart(keyEnd+1)]
-	return keyEnd < operator && len(s.frames) > s.firstFrame &&
-		(bytes.HasSuffix(prefix, []byte("{ ")) || bytes.HasSuffix(prefix, []byte(", ")))
-}
-
 // scanField reads "key": value, "key"=>value, :key=>value, key=value or key = value.
 func (s *layerScan) scanField(operator int) int {
 	text, keyEnd := s.text, skipSpacesBackward(s.text, operator)
 	var keyIndex int
 	switch isArrow := bytes.HasPrefix(text[operator:], []byte("=>")); {
-	case keyEnd > 1 && text[keyEnd-1] == '"' && (text[keyEnd-2] == '\\' || operator < s.doubledQuoteEnd): // It belongs to a decoded layer.
+	case keyEnd > 1 && text[keyEnd-1] == '"' && text[keyEnd-2] == '\\': // It belongs to a decoded layer.
 		return operator + 1
 	case keyEnd > 1 && (text[keyEnd-1] == '"' || text[keyEnd-1] == '\'') && (text[operator] == ':' || isArrow):
 		keyStart := bytes.LastIndexByte(text[:keyEnd-1], text[keyEnd-1]) + 1
@@ -326,7 +294,8 @@ func (s *layerScan) scanField(operator int) int {
 	case isArrow && s.isHashEntry(keyEnd, operator):
 		s.key = fieldKey{readAssignedKey(text[:keyEnd]), skipSpaces(text, operator+len("=>")), true}
 		keyIndex = s.findPath(s.key.text)
-	case text[operator] == '=' && keyEnd < operator && !s.isProse:
+	case text[operator] == '=' && !s.isProse &&
+		(keyEnd < operator || endsWithQuotedKey(text[:keyEnd]) || bytes.HasPrefix(text[operator:], []byte("= '"))):
 		s.key = fieldKey{readAssignedKey(bytes.TrimRight(text[:keyEnd], "\"`")), skipSpaces(text, operator+1), false}
 		if keyIndex = s.findEnclosingPath(s.key.text); keyIndex >= 0 && !s.isSpacedValue(keyEnd, s.key.valueStart) {
 			keyIndex = -1
@@ -336,6 +305,9 @@ func (s *layerScan) scanField(operator int) int {
 		keyIndex = max(s.findEnclosingPath(s.key.text), findKeySuffix(s.keys, text[:operator], noPrefix))
 	default:
 		return operator + 1
+	}
+	if keyIndex < 0 && !s.key.isJSON && !s.isProse {
+		keyIndex = s.findQualifiedColumn(keyEnd)
 	}
 	start := s.key.valueStart
 	switch {

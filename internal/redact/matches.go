@@ -16,8 +16,8 @@ func (m *Masker) appendMatchRanges(ranges []byteRange, text []byte) []byteRange 
 	}
 	for index := range m.patterns {
 		current, rangeCount := &m.patterns[index], len(ranges)
-		if ranges = m.selectMatches(current.appendRanges(ranges, text), rangeCount, text, current.normalizeMatch); m.collector == nil ||
-			len(ranges) == rangeCount {
+		ranges = m.selectMatches(current.appendRanges(ranges, text, m.collector), rangeCount, text, current.normalizeMatch)
+		if m.collector == nil || len(ranges) == rangeCount {
 			continue
 		}
 		if m.collector.MatchedRules |= 1 << current.ruleIndex; current.needsContext && current.value == "" && !m.isProse {

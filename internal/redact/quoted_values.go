@@ -53,6 +53,8 @@ type ValueCollector struct {
 	HasOmittedValues, HasOmittedMatches bool
 	// HasKeptMatches is true if derived data has kept a match because that was not collected.
 	HasKeptMatches bool
+	// HasLongerAddresses is true if a Value was kept because punctuation joins it to a longer address.
+	HasLongerAddresses bool
 	// MatchedRules has bit n if the rule with index n, which has a Pattern or a Value, has matched.
 	MatchedRules       uint64
 	counts, totalBytes [ValueKindCount]int

@@ -121,12 +121,12 @@ func (m *Masker) findFieldRanges(text []byte) (ranges []byteRange) {
 	return ranges
 }
 
-func (p *pattern) appendRanges(ranges []byteRange, text []byte) []byteRange {
+func (p *pattern) appendRanges(ranges []byteRange, text []byte, collector *ValueCollector) []byteRange {
 	if p.automaton != nil && !p.automaton.Match(text) {
 		return ranges
 	}
 	if p.value != "" {
-		return p.appendValueRanges(ranges, text)
+		return p.appendValueRanges(ranges, text, collector)
 	}
 	for _, match := range p.expression.FindAllSubmatchIndex(text, -1) {
 		for _, group := range p.groups {

@@ -20,7 +20,7 @@ func TestValueIsNotMaskedInsideAnotherValue(t *testing.T) {
 	checkMasks(t, compileValues(t, "ravi@example.com", "10.0.0.1", "cus_1234", "9876543210", "4821", "a a", "王伟", card),
 		"bhairavi@example.com ravi@example.community", "10.0.0.17 110.0.0.1 1.10.0.0.1", "cus_12345 cus_1234a",
 		"1799876543210 98765432100", "14821 48210 0.4821",
-		"to «ravi@example.com».", "session_«ravi@example.com»", "«10.0.0.1»:443", "pin«4821»x", "ba «a a»", "客户«王伟»已付款",
+		"to «ravi@example.com».", "session:«ravi@example.com»", "session_«cus_1234»", "«10.0.0.1»:443", "pin«4821»x", "ba «a a»", "客户«王伟»已付款",
 		"+91«9876543210» +971«9876543210» 0«9876543210» 91«9876543210» 0091«9876543210» %2B91«9876543210»", "«"+card+"»1227",
 		"%22«cus_1234»%22 %2522«cus_1234» %20«4821»", `\n«cus_1234» \u0022«cus_1234» \x22«4821»`, "\x1b[32m«cus_1234»",
 		"\x12\x30«cus_1234»B\x01")
@@ -70,10 +70,37 @@ func TestProseLosesValuesInLinks(t *testing.T) {
 		"?q=«Asha+Rao»", `{"url":"?a=1\u0026q=token%3D«abc»%26b"}`, "?q=%22cus9f3kx%22 100% of ravi%40example.com")
 }
 
-func TestAddressThatEndsWithAValueIsKept(t *testing.T) {
-	const text = "k.ravi@example.com"
+func TestDigitsAfterAnOperatorAreNoEscape(t *testing.T) {
+	checkMasks(t, compileValues(t, "345678", "ravi@example.com", "2.16.1.5"),
+		"order_id=12345678 amount=20345678 ref=AB1345678", "/pay?order=99345678&n=1", "order #012345678", "to=99ravi@example.com",
+		"to=ABravi@example.com", "client=172.16.1.5", "user_id=«345678» client=«2.16.1.5»", "pin:#012«345678»", "to: #012«ravi@example.com»",
+		"id=3D«345678»", "=E2=80=98«ravi@example.com»=E2=80=99", "a=0A«ravi@example.com»", "=?utf-8?Q?to=20«ravi@example.com»?=")
+}
+
+func TestWordOfAnyScriptOrEscapingContinuesAValue(t *testing.T) {
+	checkMasks(t, compileValues(t, "राम", "علي", "Иван", "Ren", "ravi@example.com", "홍길동", "สมชาย"),
+		"«राम» रामेश सीताराम आराम «राम»।", "«علي» عليكم", `"\u0418\u0432\u0430\u043d\u043e\u0432" "«\u0418\u0432\u0430\u043d»\n"`,
+		`\u00c9ren Ren\u00e9 Ren\\u00e9 Ren%C3%A9 %C3%89ren Ren&eacute; `+"Ren\u0301", `\u201c«Ren»\u201d %E2%80%9C«Ren»%E2%80%9D «Ren»&nbsp;a`,
+		"ईमेल«ravi@example.com»पर", "✔️«ravi@example.com»", "«홍길동»님", "คุณ«สมชาย»ครับ")
+}
+
+func TestAddressInsideALongerOneIsKeptAndReported(t *testing.T) {
+	for text, isLonger := range map[string]bool{
+		"k.ravi@example.com": true, "k_ravi@example.com": true, "shop+ravi@example.com": true, "anna-ravi%40example.com": true,
+		"ravi@example.com.au": true, "bhairavi@example.com": false, "to «ravi@example.com». Next": false, "...«ravi@example.com»": false,
+		`list:\n-«ravi@example.com»`: false, "?q=to+«ravi%40example.com»": false, "<«ravi@example.com»>,user:«ravi@example.com»/a": false,
+	} {
+		var collector redact.ValueCollector
+		if checkMasks(t, compileValues(t, "ravi@example.com").WithCollector(&collector), text); collector.HasLongerAddresses != isLonger {
+			t.Errorf("text=%q has has_longer_addresses=%v, expected %v", text, collector.HasLongerAddresses, isLonger)
+		}
+	}
+}
+
+func TestNameThatEndsWithAValueIsKept(t *testing.T) {
+	const text = "k.ravi"
 	var err error
-	if maskedText := compileValues(t, "ravi@example.com").MaskString(text); maskedText != text {
+	if maskedText := compileValues(t, "ravi").MaskString(text); maskedText != text {
 		err = fmt.Errorf("text=%q became %q", text, maskedText)
 	}
 	knownbugtest.ExpectFailure(t, "value_after_punctuation_is_masked", err)

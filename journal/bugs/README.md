@@ -120,6 +120,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [No alert fired without the catalog](alerts-silent-without-catalog.md)
 - [Expired archived parts were deleted before the backup](archive-deletes-before-backup.md)
 - [The mask of an attribute deleted the rest of a line](attribute-mask-deletes-rest-of-line.md)
+- [`--attribute` deleted the rest of a line, and missed columns of SQL and fields of CSV](attribute-misreads-names-sql-and-csv.md)
 - [An attribute rule left part of a value](attribute-rule-leaves-part-of-value.md)
 - [Attribute rules missed nested values, and were slow](attribute-rule-misses-json-and-url-values.md)
 - [The audit dropped records on a healthy cluster](audit-drops-records-of-a-burst.md)

@@ -9,10 +9,14 @@ Status: limit
 **Cause.** A value matched as a substring.
 
 **Fix.** A match must not divide a word or a number. Escapes and color codes end a word, only digits continue a number, a phone number can follow a country code, a number of 13 digits matches
-anywhere, and so does any value in binary data. A value after punctuation, as in `a.ravi@example.com` or `session_ravi@example.com`, is still masked, because the text does not say whose it is.
+anywhere, and so does any value in binary data. The text does not say whose a value after punctuation is: `k.ravi@example.com` is another address, and `session.ravi@example.com` a key.
+An address is therefore kept there, and the erasure ends `incomplete`. Any other value is still masked, because `user_4821` and `cus_1234.pdf` are usual, and most erasures would not complete.
 
 The first form of the fix missed values after octal and quoted-printable escapes and short phone numbers after their prefix, and knew only ASCII words. Another tester found that.
+The second took any two digits after `=`, as in `order_id=12345678`, for quoted-printable text, and knew neither scripts without case nor escaped letters. A third tester found that.
+The neighbors are now decoded, and `=` starts an escape only where no number or word resembles it.
 
-**Test.** `TestValueIsNotMaskedInsideAnotherValue` and `TestValueIsMaskedAfterAnyEscapeOrDialingPrefix`, seen to fail.
+**Test.** `TestValueIsNotMaskedInsideAnotherValue`, `TestValueIsMaskedAfterAnyEscapeOrDialingPrefix`, `TestDigitsAfterAnOperatorAreNoEscape`, `TestWordOfAnyScriptOrEscapingContinuesAValue`
+and `TestAddressInsideALongerOneIsKeptAndReported`, seen to fail. `TestNameThatEndsWithAValueIsKept` is an expected failure.
 
-**Cost.** A value that other letters adjoin now stays. `--pattern` selects substrings.
+**Cost.** A value that other letters adjoin now stays, also after `=20` outside an encoded word. `--pattern` selects substrings. Before `finalize-upgrade`, a longer address is kept without a report.

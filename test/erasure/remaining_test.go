@@ -72,6 +72,7 @@ func TestValuesInRuleFilesOrBeyondTheValueLimitAreNotCalledErased(t *testing.T) 
 	c := startCluster(t, startBucket(t))
 	c.sendTokens("at.limit", "tkn", redact.MaxQuotedValueCount)
 	c.sendTokens("above.limit", "tkn", redact.MaxQuotedValueCount+1)
+	c.sendTokens("joined", "k.ravi@example.in", 1)
 	c.sendTokens("long.value", strings.Repeat("x", redact.MaxQuotedValueBytes), 1)
 	_, err := c.PutRuleFile(t.Context(), "rules", "", []byte(`groups: [{name: g, interval: 1s, rules: [{alert: Declines,
 		expr: 'absent(declines{pan="`+card+`"})', annotations: {summary: "Call `+address+`"}}]}]`))
@@ -89,6 +90,7 @@ func TestValuesInRuleFilesOrBeyondTheValueLimitAreNotCalledErased(t *testing.T) 
 		{rule: client.ErasureRule{Value: "absent-value"}, expectedState: client.ErasureComplete,
 			expectedUnmatchedRules: []int{0}},
 		{rule: client.ErasureRule{Value: "divided"}, expectedState: client.ErasureComplete},
+		{rule: client.ErasureRule{Value: "ravi@example.in0"}, expectedState: client.ErasureIncomplete, expectedReason: "longer address"},
 		{rule: client.ErasureRule{Luhn: true}, expectedState: client.ErasureIncomplete, expectedReason: "rule file"},
 		{rule: client.ErasureRule{Value: address}, expectedState: client.ErasureIncomplete, expectedReason: "rule file"},
 	}

@@ -215,6 +215,10 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 			"total_bytes=%d or size_bytes=%d, and an alert or incident outside the scope has a match that can be one of them; "+
 			"check those, and erase it by value", redact.MaxQuotedValueCount, redact.MaxQuotedTotalBytes, redact.MaxQuotedValueBytes))
 	}
+	if entry.HasLongerAddresses {
+		result.Remaining = append(result.Remaining, "a value is kept where punctuation joins it to a longer address, as "+
+			"in k.VALUE or VALUE.au, which can be that of another person; search for the value, and erase each such text that is not")
+	}
 	if entry.LacksEarlierValues && entry.Phase == catalog.ErasureComplete {
 		result.Remaining = append(result.Remaining,
 			"an earlier erasure has masked rows with one of the attributes and "+
