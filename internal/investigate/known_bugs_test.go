@@ -118,3 +118,10 @@ func TestKnownBugACoincidentChangeIsATrigger(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "investigation_coincident_change", err)
 }
+
+func TestKnownBugALoweredSettingIsALossWithoutOtherRequestCounts(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	data.addGauge("max_rps", 0, 0, newStep(-600, 500, 10))
+	knownbugtest.ExpectFailure(t, "investigation_qualified_rate_gauge", compareCauses(data.analyze(t, Request{}), ""))
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -72,21 +71,6 @@ func TestAGaugeThatIsNamedAsARateNeverOverridesOtherRequestCounts(t *testing.T) 
 	}
 }
 
-func TestKnownBugOfAQualifiedRateGauge(t *testing.T) {
-	t.Parallel()
-	data, instance := newTelemetry(), testInstance{service: "payments"}
-	data.addCounter(instance, -1800, blocktest.Row{"name": "http_requests_total"}, newStep(-600, 30, 1))
-	checkCauses(t, data.analyzeAt(t, 0, Request{}), paymentsLoss)
-	for seconds := -1799.0; seconds < 0; seconds += 15 {
-		data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "max_rps", "value": 500.0})
-	}
-	var violation error
-	if result := data.analyzeAt(t, 0, Request{}); result.Verdict != report.VerdictCauseFound {
-		violation = fmt.Errorf("verdict=%s, expected the loss in the counter", result.Verdict)
-	}
-	knownbugtest.ExpectFailure(t, "investigation_qualified_rate_gauge", violation)
-}
-
 func TestAPartialLossInACounterIsNotHealthyUnlessItIsOfProbes(t *testing.T) {
 	t.Parallel()
 	for _, loss := range []struct {
@@ -124,5 +108,85 @@ func TestTheShareOfFailedCallsInAGaugeCountsByItsCalls(t *testing.T) {
 		if result := data.analyzeAt(t, 0, Request{}); (result.Verdict == report.VerdictNoAnomaly) != isHealthy {
 			t.Errorf("call_rate=%g: summary=%q, expected is_healthy=%t", callRate, result.Summary, isHealthy)
 		}
+	}
+}
+
+// addGauge adds a point of payments every 15 s. Its value has the relative standard deviation noise.
+func (d *testTelemetry) addGauge(name string, hostIndex int, noise float64, getValue func(seconds float64) float64) {
+	for seconds := -1799.0 + float64(7*hostIndex%15); seconds < 0; seconds += 15 {
+		d.addRow(model.Metrics, testInstance{service: "payments", index: hostIndex}, seconds,
+			blocktest.Row{"name": name, "value": getValue(seconds) * (1 + noise*d.NormFloat64())})
+	}
+}
+
+func TestARateGaugeIsTheTrafficOnlyIfItMeasuresMoreRequests(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		laterRate, gaugeValue, laterGaugeValue, noise float64 // The rate is 3 at first.
+		expected                                      string
+	}{
+		"setting beside a loss":         {0.1, 500, 500, 0, report.VerdictCauseFound},
+		"lowered setting":               {3, 500, 10, 0, report.VerdictNoAnomaly},
+		"long average beside a loss":    {0.1, 3, 3, 0.02, report.VerdictCauseFound},
+		"loss beside a part":            {3, 500, 10, 0.02, report.VerdictCauseFound},
+		"measurement beside a part":     {3, 500, 500, 0.02, report.VerdictNoAnomaly},
+		"varying setting beside a loss": {0.1, 500, 500, 0.02, report.VerdictCauseFound},
+	} {
+		for _, hasSpans := range []bool{false, true} {
+			data, getRate := newTelemetry(), newStep(-600, 3, testCase.laterRate)
+			for index := range 2 {
+				data.addGauge("shop_rps", index, testCase.noise, func(seconds float64) float64 {
+					return newStep(-600, testCase.gaugeValue, testCase.laterGaugeValue)(seconds) * (1 + 0.1*float64(index))
+				})
+			}
+			if !hasSpans {
+				data.addCounter(testInstance{service: "payments"}, -1800, blocktest.Row{"name": "http_requests_total"},
+					func(seconds float64) float64 { return 10 * getRate(seconds) })
+			}
+			for seconds := range data.generateTimes(-1800, -1, 3) {
+				if hasSpans && 3*data.Float64() < getRate(seconds) {
+					data.addRequest(seconds, data.drawHop("payments", 2, 0))
+				}
+			}
+			// Fewer spans beside a steady measurement can be a change of the sampling.
+			isDecided := !hasSpans || testCase.noise == 0 || testCase.laterRate == 3
+			result := data.analyze(t, Request{})
+			if isDecided && result.Verdict != testCase.expected || !isDecided && result.Verdict == report.VerdictNoAnomaly {
+				t.Errorf("%s, has_spans=%t: verdict=%s summary=%q, expected %q", name, hasSpans, result.Verdict, result.Summary, testCase.expected)
+			}
+		}
+	}
+}
+
+func TestAGaugeOfFailuresPerSecondCountsLikeACounter(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		name                          string
+		hostCount                     int
+		requestRate, laterRequestRate float64 // Of each host, as are the others. Zero omits the counter.
+		failureRate, laterFailureRate float64
+		expected                      string
+	}{
+		{"failed_requests_per_second", 1, 0, 0, 0.01, 8, paymentsCause},
+		{"errors_per_sec", 3, 20, 20, 0, 8, paymentsCause},
+		{"failed_requests_per_second", 30, 20, 20, 0.01, 2, paymentsCause},
+		{"failed_requests_per_second", 3, 20, 20, 2, 2, ""},
+		{"failed_requests_per_second", 3, 2000, 2000, 0.1, 1, ""},
+		{"failed_requests_per_second", 3, 20, 100, 1, 5, ""},
+		{"max_errors_per_second", 3, 20, 20, 1, 100, ""},
+	} {
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			data.addHealthyServices(2, -1800)
+			for index := range testCase.hostCount {
+				data.addGauge(testCase.name, index, 0.1, newStep(-600, testCase.failureRate, testCase.laterFailureRate))
+				if testCase.requestRate > 0 {
+					data.addCounter(testInstance{service: "payments", index: index}, -1800, blocktest.Row{"name": "http_requests_total"},
+						newStep(-600, 10*testCase.requestRate, 10*testCase.laterRequestRate))
+				}
+			}
+			checkCauses(t, data.analyzeAt(t, 0, Request{}), testCase.expected)
+		})
 	}
 }

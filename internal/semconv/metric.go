@@ -70,7 +70,7 @@ type Metric struct {
 	IsServer  bool // The name states that it measures the requests that the service handles.
 	IsRequest bool // Each observation or increment is one request or message.
 	IsHost    bool // It describes the machine, not one process.
-	// IsNamedRate marks a gauge that has ClassThroughput only because its name ends like requests_per_second.
+	// IsNamedRate marks a gauge that has ClassThroughput or ClassFailures only because its name ends like requests_per_second.
 	IsNamedRate bool
 
 	// With ClassResource:
@@ -214,17 +214,22 @@ var allRequestsWords = strings.Fields(`request requests req reqs call calls invo
 
 // classifyNamedRate treats a gauge whose name ends like requests_per_second as one with the unit "/s", if its other
 // words are allRequestsWords. Any other word can select a subset or name a setting, so the meaning is then unknown.
+// With failureWords among them, it is the rate of failures.
 func (m *Metric) classifyNamedRate(name words) {
-	subject, rate := name.trimSuffix("per_second", "per_sec"), *m
-	rate.Scale, rate.IsTime = 0, false
-	if subject == name || m.Instrument != Gauge || m.Class == ClassResource || m.Class == ClassThroughput ||
-		rate.classifyByWords(subject, "/s") != ClassThroughput {
+	subject, counter := name.trimSuffix("per_second", "per_sec"), Metric{Instrument: Counter, IsRequest: m.IsRequest, IsHost: m.IsHost}
+	if subject == name || m.Instrument != Gauge || m.Class != ClassUnknown && m.Class != ClassLatency {
+		return
+	}
+	class := counter.classifyByWords(subject, "")
+	if class != ClassThroughput && class != ClassFailures {
 		return
 	}
 	m.Class, m.Scale, m.IsTime = ClassUnknown, 0, false
-	isQualifier := func(word string) bool { return !slices.Contains(allRequestsWords, word) }
+	isQualifier := func(word string) bool {
+		return !slices.Contains(allRequestsWords, word) && !slices.Contains(failureWords, word)
+	}
 	if !slices.ContainsFunc(strings.Split(subject.String(), "_"), isQualifier) {
-		m.Class, m.IsNamedRate = ClassThroughput, true
+		m.Class, m.IsNamedRate = class, true
 	}
 }
 

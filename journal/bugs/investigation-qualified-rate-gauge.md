@@ -1,11 +1,15 @@
 # A gauge such as `max_rps` is taken for the requests
 
-Status: open
+Status: limit
 
 - **Found by** a model developer, in a search for the mistake of [named rates](investigation-named-rate-overrides-counter.md) elsewhere (`investigation_qualified_rate_gauge`).
-- **Symptom.** A constant `max_rps` of 500 hides a fall of `http_requests_total` by 97%.
+- **Symptom.** A constant `max_rps` of 500 hid a fall of `http_requests_total` by 97%, and its own fall was a cause beside a steady counter.
 - **Cause.** Since before 0.6.0, a gauge of requests with a word such as `rps` or `rate`, or with the unit `/s`, is a throughput whatever its other words, and
-  the greatest throughput is the traffic.
-- **Open.** No fix was attempted. The rules of named rates would also drop `shop_rps`, and prefer a small counter or sampled spans to a real `rps`, which
-  release 0.5.0 examines. They need a measurement on the recordings first.
-- **Test.** `TestKnownBugOfAQualifiedRateGauge` has the expected failure.
+  the greatest throughput was the traffic.
+- **Fix.** The data decides, and no word. A gauge whose maximum hardly ever changes is a setting, to which counters, spans and other gauges are preferred.
+  One that varies must have over twice the requests of the greatest counter, and that counter is tested for a loss in any case.
+- **Failed attempt.** With the counter only in the check of `no_anomaly`, a loss that was older than the window was still missed.
+- **Limit.** The fall of a gauge that nothing outranks is still a cause. It is the same data as a real loss of a constant load, or beside a counter of a few routes.
+  The words of a name that ends in `per_second` stay for that reason: without them, `throttled_requests_per_second` would be such a cause, which it is not in 0.5.0.
+- **Test.** `TestARateGaugeIsTheTrafficOnlyIfItMeasuresMoreRequests`, seen failing. `TestKnownBugALoweredSettingIsALossWithoutOtherRequestCounts` has the limit.
+- **Cost.** The end of a small counter's requests is a symptom beside a steady gauge, as it is without one. A loss in a gauge that was exactly constant is missed beside a small counter.

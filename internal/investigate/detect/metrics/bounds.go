@@ -46,11 +46,12 @@ func ListBoundedSeries(timeline *changepoint.Timeline, rollups *summary.Summary)
 					latency.Samples[cell].Sum += float64(sample.Weight * portable.Log(1000*f.Scale))
 				}
 			}
-		case f.Class == semconv.ClassSuccess || f.Class == semconv.ClassFailures && f.Instrument == semconv.Gauge:
+		case f.isShareGauge():
 			addSeries(detect.Failures, detect.UnitRatio, d.buildGaugeShares(f))
 		case f.Class == semconv.ClassFailures && d.traffic != nil: // Its events need not be requests.
+			rates := d.buildFailureRates(f)
 			addSeries(detect.Failures, detect.UnitRatio, d.buildSeries(func(cell int) (sum, weight float64) {
-				return min(f.countEvents(cell), d.traffic[cell].Sum), d.traffic[cell].Sum
+				return min(rates[cell].Sum, d.traffic[cell].Sum), d.traffic[cell].Sum
 			})).CanBeHarmless = true
 		}
 		if f.IsRequest && f.Instrument != semconv.Gauge && (len(f.outcomeKeys) > 0 || f.hasOutcome(semconv.OutcomeFailed)) {
@@ -62,7 +63,7 @@ func ListBoundedSeries(timeline *changepoint.Timeline, rollups *summary.Summary)
 			addSeries(detect.Rejections, detect.UnitRatio, d.buildShares(f, semconv.OutcomeRejected)).CanBeHarmless = true
 		}
 		switch {
-		case f != d.trafficFamily, f.isSupersededBySpans(rollups):
+		case f != d.trafficFamily, d.isSupersededBySpans(f, rollups):
 		case f.Instrument == semconv.Gauge && d.getPointInterval(f) > time.Minute: // One point can fill a whole part.
 		case f.Instrument == semconv.Gauge:
 			addSeries(detect.Throughput, detect.UnitPerSecond, d.buildGaugeTotals(f))

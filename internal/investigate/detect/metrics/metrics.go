@@ -29,6 +29,7 @@ type detector struct {
 	families       []*family
 	traffic        changepoint.Series // Requests per second, or nil.
 	trafficFamily  *family
+	requestCounter *family            // The counter or histogram with the most requests, or nil.
 	exposure       changepoint.Series // Of all families. It is nil until buildSparseRates needs it.
 	samples        changepoint.Series // The storage of the series.
 	symptoms       []detect.Symptom
@@ -41,7 +42,7 @@ var detectorPool = sync.Pool{New: func() any { return new(detector) }}
 func acquireDetector(timeline *changepoint.Timeline, service string, series []summary.Metric) *detector {
 	d := detectorPool.Get().(*detector)
 	d.timeline, d.service, d.families = timeline, service, d.familyStorage.groupFamilies(series)
-	d.trafficFamily, d.traffic = d.selectTraffic()
+	d.selectTraffic()
 	return d
 }
 
@@ -76,9 +77,7 @@ func FindSymptomsInContext(
 			d.detectUnavailableTargets(f)
 		case semconv.ClassRestarts:
 			d.detectRestarts(f)
-		case semconv.ClassSuccess:
-			d.detectFailureGauge(f)
-		case semconv.ClassFailures:
+		case semconv.ClassSuccess, semconv.ClassFailures:
 			d.detectFailures(f)
 		case semconv.ClassLag:
 			d.detectLag(f)
@@ -91,7 +90,10 @@ func FindSymptomsInContext(
 	if !context.HasAllRequests || len(d.symptoms) > 0 {
 		d.detectLatency()
 		d.discountTimeouts()
-		d.detectLostThroughput()
+		// A gauge that varies can still be a limit or an average, so it never hides a loss in the counter.
+		if d.detectLostThroughput(d.trafficFamily); d.requestCounter != d.trafficFamily {
+			d.detectLostThroughput(d.requestCounter)
+		}
 	}
 	if !context.HasRequests {
 		d.detectSurge()
@@ -117,22 +119,6 @@ func (d *detector) removeRedundantSymptoms() {
 				(other.IsOngoing || !busiest.IsOngoing)
 		})
 	})
-}
-
-// FindTraffic returns the requests per second that the service handles, or nil if no series counts them.
-func FindTraffic(timeline *changepoint.Timeline, rollups *summary.Summary) changepoint.Series {
-	d := acquireDetector(timeline, rollups.Service, rollups.HealthMetrics)
-	defer d.release()
-	if d.trafficFamily == nil || d.trafficFamily.isSupersededBySpans(rollups) {
-		return nil
-	}
-	return slices.Clone(d.traffic)
-}
-
-// isSupersededBySpans reports whether f is a named rate of a service with request spans. It then only weighs the
-// points of other metrics.
-func (f *family) isSupersededBySpans(rollups *summary.Summary) bool {
-	return f.IsNamedRate && slices.ContainsFunc(rollups.Requests, func(cell summary.SpanCell) bool { return cell.Count > 0 })
 }
 
 // ListPeers returns the sorted, distinct callees that the labels of series name.

@@ -21,33 +21,6 @@ var dilutedFailureTest = changepoint.Test{
 	BurstFactor: detect.WarmUpFactor,
 }
 
-// selectTraffic returns the family that counts the most requests that the service handles, and its rates. A named
-// rate is selected only if no other family counts any.
-func (d *detector) selectTraffic() (selectedFamily *family, rates changepoint.Series) {
-	maxCount := 0.0
-	for _, f := range d.families {
-		isHistogram := f.Class == semconv.ClassLatency && f.Instrument != semconv.Gauge && f.IsRequest
-		if f.IsClient || f.Class != semconv.ClassThroughput && !isHistogram {
-			continue
-		}
-		count := f.countAllEvents()
-		if f.Instrument == semconv.Gauge {
-			count = d.buildRates(f).Sum(changepoint.Interval{End: len(f.cells)}).Sum
-		}
-		isBetter := count > maxCount
-		if selectedFamily != nil && selectedFamily.IsNamedRate != f.IsNamedRate {
-			isBetter = count > 0 && !f.IsNamedRate
-		}
-		if isBetter {
-			selectedFamily, maxCount = f, count
-		}
-	}
-	if selectedFamily == nil {
-		return nil, nil
-	}
-	return selectedFamily, d.buildRates(selectedFamily)
-}
-
 func (f *family) countAllEvents() (count float64) {
 	for index := range f.members {
 		m := &f.members[index]
@@ -66,7 +39,7 @@ func (d *detector) findRequestRates(f *family) (rates changepoint.Series) {
 	}
 	for _, other := range d.families {
 		if other.IsClient && other.Class == semconv.ClassThroughput && other.Peer == f.Peer {
-			if rates = d.buildRates(other); !other.IsNamedRate {
+			if rates = d.buildRates(other); !d.isFallbackRate(other) {
 				break
 			}
 		}
@@ -158,13 +131,13 @@ func (f *family) hasInvalidRequests(cells changepoint.Interval) bool {
 
 // detectFailures scans a metric that has only failures. They must be a noticeable share of the service's requests.
 func (d *detector) detectFailures(f *family) {
-	if f.Instrument == semconv.Gauge {
+	if f.isShareGauge() {
 		d.detectFailureGauge(f)
 		return
 	} else if f.countAllEvents() == 0 {
 		return
 	}
-	rates, requestRate := d.buildSparseRates(f), d.traffic.Sum(changepoint.Interval{End: len(d.traffic)}).GetLevel()
+	rates, requestRate := d.buildFailureRates(f), d.traffic.Sum(changepoint.Interval{End: len(d.traffic)}).GetLevel()
 	test := detect.ErrorRateTest
 	test.MinDifference = max(test.MinDifference, 2*detect.FailureTest.MinDifference*requestRate)
 	test.IsEpisodic = test.MinDifference == detect.ErrorRateTest.MinDifference // Otherwise they must be a share of the requests.
@@ -177,10 +150,33 @@ func (d *detector) detectFailures(f *family) {
 	if shift.IsSignificant() {
 		detect.DiscountDemand(&shift, d.getTrafficGrowth(&shift))
 	}
-	if shift.IsSignificant() {
-		shift.CanBeBurst = false
-		d.addSymptom(f, detect.Failures, shift, detect.MeasureRate, rates).Unit = detect.UnitPerSecond
+	if !shift.IsSignificant() {
+		return
 	}
+	shift.CanBeBurst = false
+	measure := detect.MeasureRate
+	if f.Instrument == semconv.Gauge {
+		rates, measure = d.buildMeans(f)
+	}
+	d.addSymptom(f, detect.Failures, shift, measure, rates).Unit = detect.UnitPerSecond
+}
+
+// isShareGauge reports whether f is a gauge with the share of the requests that succeed, or that fail.
+func (f *family) isShareGauge() bool {
+	return f.Class == semconv.ClassSuccess || f.Class == semconv.ClassFailures && f.Instrument == semconv.Gauge && !f.IsNamedRate
+}
+
+// buildFailureRates returns the failures per second of f, for as many instances as d.traffic has. The points of a gauge
+// are assumed to have the interval of a counter of the traffic.
+func (d *detector) buildFailureRates(f *family) changepoint.Series {
+	if f.Instrument != semconv.Gauge {
+		return d.buildSparseRates(f)
+	}
+	rates, instanceCount := d.buildRates(f), 1.0
+	if current := d.timeline.GetCurrent(); d.traffic != nil && d.trafficFamily.Instrument != semconv.Gauge {
+		instanceCount = float64(f.sumCells(current).Count) * d.getInterval(d.trafficFamily).Seconds() / d.timeline.GetDuration(current).Seconds()
+	}
+	return d.mapLevels(rates, func(level float64) float64 { return level * max(instanceCount, 1) })
 }
 
 // detectFailureGauge tests a gauge with the share of requests that succeed, or that fail.
@@ -233,12 +229,12 @@ func guessShareScale(maxValue, maxFraction float64) float64 {
 	return 1
 }
 
-// detectLostThroughput tests whether a third or more of the requests have stopped.
-func (d *detector) detectLostThroughput() {
-	f, rates := d.trafficFamily, d.traffic
+// detectLostThroughput tests whether a third or more of the requests of f, which can be nil, have stopped.
+func (d *detector) detectLostThroughput(f *family) {
 	if f == nil {
 		return
 	}
+	rates := d.buildRates(f)
 	shift := detect.DateLoss(d.timeline, d.scanPoints(f, rates, detect.LossTest, true))
 	if !shift.IsSignificant() && !shift.CanBeChronic || !d.timeline.IsLasting(&shift) {
 		return
