@@ -29,23 +29,27 @@ func hasResourceAtLimit(findings *detect.Findings) bool {
 // window decides whether the earlier rows are needed.
 func (r reader) pairLimits(
 	ctx context.Context, timeline *changepoint.Timeline, rollups *summary.Summary, findings *detect.Findings,
-) error {
+) (metrics.LimitOwners, error) {
 	indexes, cells := metrics.ListLimitedMetrics(timeline, rollups.HealthMetrics), metrics.InstanceCells{}
 	if len(indexes) == 0 || !findings.HasMixedLimits && !hasResourceAtLimit(findings) {
-		return nil
+		return nil, nil
 	}
 	if err := r.readInstanceCells(ctx, timeline, timeline.GetCurrent(), rollups, indexes, cells); err != nil {
-		return err
+		return nil, err
 	}
-	paired := metrics.PairLimits(timeline, rollups.HealthMetrics, cells)
+	paired, _ := metrics.PairLimits(timeline, rollups.HealthMetrics, cells)
+	if paired == nil && findings.HasSuspectLimits {
+		paired = rollups.HealthMetrics // Only the earlier rows can differ.
+	}
 	if paired == nil || !hasResourceAtLimit(findings) && !metrics.IsNearLimit(timeline, paired) {
-		return nil
+		return nil, nil
 	}
 	err := r.readInstanceCells(ctx, timeline, changepoint.Interval{End: timeline.CurrentStart}, rollups, indexes, cells)
-	if paired = metrics.PairLimits(timeline, rollups.HealthMetrics, cells); paired != nil {
+	paired, owners := metrics.PairLimits(timeline, rollups.HealthMetrics, cells)
+	if paired != nil {
 		rollups.HealthMetrics = paired
 	}
-	return err
+	return owners, err
 }
 
 // counterStream identifies the cumulative points between which there are increases.
@@ -144,16 +148,19 @@ func identifyInstance(
 			instance, isSelected, labelCount = metrics.Instance{MetricIndex: index, Host: origin.Host}, true, len(metric.Labels)
 		}
 	}
-	for _, field := range metrics.ContainerFields {
-		source, key, _ := strings.Cut(field, ".")
-		attributes := series.Attributes
-		if source == "resource" {
-			attributes = origin.Attributes
+	findLabel := func(fields []string) summary.Label {
+		for _, field := range fields {
+			source, key, _ := strings.Cut(field, ".")
+			attributes := series.Attributes
+			if source == "resource" {
+				attributes = origin.Attributes
+			}
+			if name := findText(attributes, key); name != "" {
+				return summary.Label{Key: field, Value: name}
+			}
 		}
-		if name := findText(attributes, key); name != "" {
-			instance.Container = summary.Label{Key: field, Value: name}
-			break
-		}
+		return summary.Label{}
 	}
+	instance.Pod, instance.Container = findLabel(metrics.PodFields), findLabel(metrics.ContainerFields)
 	return instance, isSelected
 }

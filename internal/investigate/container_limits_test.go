@@ -113,21 +113,25 @@ type testPod struct {
 	limit                float64
 }
 
-// analyzePods gives each of pods its own host, unless isOneProcess reports all of them.
 func analyzePods(t *testing.T, useName, limitName string, isOneProcess bool, pods ...testPod) *report.Result {
 	t.Helper()
 	data := newTelemetry()
+	data.addPods(useName, limitName, isOneProcess, pods...)
+	return data.analyze(t, Request{})
+}
+
+// addPods gives each of pods its own host, unless isOneProcess reports all of them.
+func (d *testTelemetry) addPods(useName, limitName string, isOneProcess bool, pods ...testPod) {
 	for index, pod := range pods {
 		instance := testInstance{service: "payments", index: selectValue(isOneProcess, 0, index)}
-		instance.resource = blocktest.Row{"attr.pod": fmt.Sprint(index)}
+		instance.resource = blocktest.Row{"attr.pod": fmt.Sprint("pod-", index)}
 		for seconds := pod.start; seconds < pod.end; seconds += 15 {
-			use := pod.uses[selectValue(seconds > -600, 1, 0)] * (1 + 0.005*data.Float64())
-			if data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": useName, "value": 1e6 * use}); seconds < pod.limitEnd {
-				data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": limitName, "value": 1e6 * pod.limit})
+			use := pod.uses[selectValue(seconds > -600, 1, 0)] * (1 + 0.005*d.Float64())
+			if d.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": useName, "value": 1e6 * use}); seconds < pod.limitEnd {
+				d.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": limitName, "value": 1e6 * pod.limit})
 			}
 		}
 	}
-	return data.analyze(t, Request{})
 }
 
 const containerUseName, containerLimitName = "container_memory_working_set_bytes", "container_spec_memory_limit_bytes"
@@ -172,6 +176,72 @@ func TestScrapePhasesDoNotChangeTheShareOfALimit(t *testing.T) {
 					t.Errorf("a full pod with an equal limit has summary=%q, expected one cause", result.Summary)
 				}
 			})
+		}
+	}
+}
+
+func TestAFirstLimitThatIsFilledIsACause(t *testing.T) {
+	t.Parallel()
+	for use, expected := range map[float64]string{490: "payments resource map[]", 400: ""} {
+		for _, serviceCount := range []int{0, 70} {
+			for name, addPods := range map[string]func(*testTelemetry){
+				"after a limit of zero": func(data *testTelemetry) {
+					data.addContainerMemory("attr.container", []testContainer{{name: "server", uses: [2]float64{use, use}, limits: [2]float64{0, 500}}})
+				},
+				"after pods without a series": func(data *testTelemetry) {
+					data.addPods(containerUseName, containerLimitName, false,
+						testPod{-3600, -600, -3600, [2]float64{use, use}, 0}, testPod{-600, 0, 0, [2]float64{use, use}, 500})
+				},
+			} {
+				t.Run(fmt.Sprint(name, " ", use, " ", serviceCount), func(t *testing.T) {
+					t.Parallel()
+					data := newTelemetry()
+					addPods(data)
+					data.addHealthyServices(serviceCount, -900)
+					result := data.analyze(t, Request{})
+					if checkCauses(t, result, expected); len(result.Causes) > 0 && !strings.Contains(result.Causes[0].Summary, containerLimitName) {
+						t.Errorf("summary=%q, expected the limit in it", result.Causes[0].Summary)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestANewExporterOfLimitsIsNoCause(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	data.addContainerMemory("attr.container", []testContainer{{name: "server", uses: [2]float64{490, 490}, limits: [2]float64{-1, 500}}})
+	checkCauses(t, data.analyze(t, Request{}), "")
+}
+
+func TestTheFigureOfAFullPodIsItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, isOneProcess := range []bool{false, true} {
+		result := analyzePods(t, containerUseName, containerLimitName, isOneProcess,
+			testPod{-3600, 0, 0, [2]float64{600, 600}, 4000}, testPod{-3600, 0, 0, [2]float64{200, 492}, 500})
+		if !strings.Contains(result.Summary, " on pod-1 rose from 20") || !strings.Contains(result.Summary, " to 49") {
+			t.Errorf("is_one_process=%t: summary=%q, expected the use of pod-1", isOneProcess, result.Summary)
+		}
+	}
+}
+
+func TestLimitsThatOneNodeExportsArePairedByPod(t *testing.T) {
+	t.Parallel()
+	for laterUse, expectedCauseCount := range map[float64]int{492: 1, 300: 0} {
+		data := newTelemetry()
+		for index := range 3 {
+			pod := blocktest.Row{"resource.k8s.pod.name": fmt.Sprint("pod-", index)}
+			for seconds := -3600.0; seconds < 0; seconds += 15 {
+				use := selectValue(index > 0 && seconds > -600, laterUse, 200) * (1 + 0.005*data.Float64())
+				data.addRow(model.Metrics, testInstance{service: "payments", index: index, resource: pod}, seconds,
+					blocktest.Row{"name": containerUseName, "value": 1e6 * use})
+				data.addRow(model.Metrics, testInstance{service: "payments", resource: pod}, seconds,
+					blocktest.Row{"name": containerLimitName, "value": 5e8})
+			}
+		}
+		if result := data.analyze(t, Request{}); len(result.Causes) != expectedCauseCount {
+			t.Errorf("later_use=%g: summary=%q, expected cause_count=%d", laterUse, result.Summary, expectedCauseCount)
 		}
 	}
 }

@@ -28,7 +28,11 @@ func (a *onsetStage) dateReport(ctx context.Context, diagnoses []*attribution.Di
 		}
 	}
 	err := admission.ForEach(ctx, len(symptoms), readConcurrency, func(ctx context.Context, index int) error {
-		if symptom := symptoms[index]; symptom.HasOnset && symptom.OnsetBounds.IsEmpty() {
+		symptom := symptoms[index]
+		if symptom.HasOnset && symptom.LikelyStart != 0 && symptom.Onset.IsEmpty() {
+			symptom.Onset = a.scope.Timeline.GetLikelyOnset(&symptom.Shift)
+		}
+		if symptom.HasOnset && symptom.OnsetBounds.IsEmpty() {
 			return a.refineSymptom(ctx, symptom)
 		}
 		return nil

@@ -59,3 +59,21 @@ func TestAStopOfTelemetryIsDatedToSecondsAtAnyAge(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOnsetOfOldSparseFailuresIncludesItsWeakerCells(t *testing.T) {
+	t.Parallel()
+	const onsetSeconds = -2595
+	for _, seed := range []uint64{0, 4, 15, 26} { // In the last three, the first minute has fewer failures by chance.
+		data := newSeededTelemetry(seed)
+		for seconds := range data.generateTimes(onsetSeconds-2400, -3, 1) {
+			data.addRequest(seconds, data.drawHop("gateway", 4, 0), data.drawHop("ledger", 4, selectValue(seconds > onsetSeconds, 0.4, 0.002)))
+		}
+		result := data.analyze(t, Request{})
+		checkCauses(t, result, "ledger service map[]")
+		for _, cause := range result.Causes {
+			if delay := time.Duration(cause.Onset.UnixNano() - convertSeconds(onsetSeconds)); delay.Abs() > 20*time.Second {
+				t.Errorf("seed=%d: onset is late by %s, expected at most 20s", seed, delay)
+			}
+		}
+	}
+}

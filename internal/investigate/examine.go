@@ -126,11 +126,16 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]findin
 				if err != nil {
 					return nil, err
 				}
-				if err := r.pairLimits(ctx, timeline, rollups, findings); err != nil {
+				owners, err := r.pairLimits(ctx, timeline, rollups, findings)
+				if err != nil {
 					return nil, err
 				}
 				findings = examineService(rollups)
+				for index := range findings.Mechanisms {
+					owners.SetFullestInstance(&findings.Mechanisms[index])
+				}
 				for index, symptom := range findings.Symptoms {
+					owners.SetFullestInstance(&findings.Symptoms[index])
 					if symptom.Signal == model.Metrics && (symptom.Kind == detect.Failures || symptom.Kind == detect.Rejections) {
 						findings.Symptoms[index].FirstPoints = firstPoints
 					}

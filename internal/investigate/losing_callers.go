@@ -33,7 +33,8 @@ func (a *detectionStage) findLosingCallers(ctx context.Context, incidents []*exp
 		}
 		ratesByCaller, err := mapRollups(ctx, a.reader, servicesTask{Services: releasedCallers, Layout: a.layout},
 			summary.Spans|summary.Operations, func(rollups *summary.Summary) callerRates {
-				return callerRates{rollups.Service, measureCallRates(a.scope.Timeline, rollups, loss)}
+				return callerRates{rollups.Service, measureCallRates(a.scope.Timeline, rollups, loss),
+					measureRemainingDemand(a.scope.Timeline, rollups, loss)}
 			})
 		if err != nil {
 			return err
@@ -45,9 +46,12 @@ func (a *detectionStage) findLosingCallers(ctx context.Context, incidents []*exp
 					baseline, current = baseline+rates.baseline, current+rates.current
 				}
 			}
-			// The calls must be nearer to the callee's remaining share than to their usual rate. If none names the callee,
-			// the loss can only be attributed to a sole caller.
-			if baseline > 0 && 2*current/baseline <= 1+loss.Current/loss.Baseline || baseline == 0 && len(callers) == 1 {
+			// If no call names the callee, the loss can only be attributed to a sole caller.
+			if baseline == 0 && len(callers) == 1 {
+				baseline, current = loss.Baseline, loss.Current
+			}
+			// Beyond the caller's own demand, the calls must have lost half of the share that the callee has.
+			if baseline > 0 && 2*(caller.remainingDemand-current/baseline) >= 1-loss.Current/loss.Baseline {
 				incident.Contrast.LosingCallers = append(incident.Contrast.LosingCallers, caller.service)
 			}
 		}
@@ -56,19 +60,43 @@ func (a *detectionStage) findLosingCallers(ctx context.Context, incidents []*exp
 }
 
 type callerRates struct {
-	service string
-	rates   []callRates
+	service         string
+	rates           []callRates
+	remainingDemand float64
+}
+
+// measureSpanRate returns the spans per second in interval of cells.
+func measureSpanRate(timeline *changepoint.Timeline, cells []summary.SpanCell, interval changepoint.Interval) float64 {
+	total := summary.SumSpanCells(cells[interval.First:interval.End])
+	return total.GetAdjustedCount() / max(timeline.GetDuration(interval).Seconds(), 1)
+}
+
+// measureRemainingDemand returns the share of the requests in rollups that remain during loss, at most 1. It is the least
+// share of all requests, and of each operation that is frequent enough to have made half of the lost calls.
+func measureRemainingDemand(timeline *changepoint.Timeline, rollups *summary.Summary, loss *detect.Symptom) float64 {
+	share, totalBaseline, totalCurrent := 1.0, 0.0, 0.0
+	for _, operation := range rollups.Operations {
+		if operation.Role != semconv.RoleEntry || semconv.IsProbe(operation.Name) {
+			continue
+		}
+		baseline, current := measureSpanRate(timeline, operation.Cells, loss.BaselineCells), measureSpanRate(timeline, operation.Cells, loss.Cells)
+		if totalBaseline, totalCurrent = totalBaseline+baseline, totalCurrent+current; 2*baseline > loss.Baseline-loss.Current {
+			share = min(share, current/baseline)
+		}
+	}
+	if totalBaseline > 0 {
+		share = min(share, totalCurrent/totalBaseline)
+	}
+	return share
 }
 
 // measureCallRates returns the rates of each outbound operation in rollups that names its peer.
 func measureCallRates(timeline *changepoint.Timeline, rollups *summary.Summary, loss *detect.Symptom) (rates []callRates) {
 	for _, operation := range rollups.Operations {
-		measureRate := func(cells changepoint.Interval) float64 {
-			total := summary.SumSpanCells(operation.Cells[cells.First:cells.End])
-			return total.GetAdjustedCount() / max(timeline.GetDuration(cells).Seconds(), 1)
-		}
 		if operation.Role == semconv.RoleOutbound && operation.Peer.Name != "" {
-			rates = append(rates, callRates{operation.Peer, measureRate(loss.BaselineCells), measureRate(loss.Cells)})
+			rates = append(rates, callRates{
+				operation.Peer, measureSpanRate(timeline, operation.Cells, loss.BaselineCells), measureSpanRate(timeline, operation.Cells, loss.Cells),
+			})
 		}
 	}
 	return rates

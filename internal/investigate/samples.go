@@ -80,14 +80,23 @@ func (a *contrastStage) contrastReceivers(ctx context.Context, candidate *locali
 		GroupBy:    []string{"resource.*"},
 		Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: query.MaxLimit,
 	}
+	baselineRequest := request
+	baselineRequest.Aggregates = []query.Aggregate{{Op: query.OpCount}, {Op: query.OpMax, Field: "time"}}
 	rate := a.scope.SumRates(model.Traces, candidate.Service)
 	windows := a.scope.SelectSampleWindows(candidate.GetSymptom(), rate, contrastSampleSize)
 	rows, err := a.queryOwner(ctx, candidate.Service,
-		setTimes(request, windows.Baseline), setTimes(request, windows.Current))
+		setTimes(baselineRequest, windows.Baseline), setTimes(request, windows.Current))
 	if err != nil {
 		return attribution.Contrast{}, err
 	}
-	return attribution.ContrastReceivers(candidate.Service, rows[0], rows[1]), nil
+	faultNanos := min(windows.Baseline.End, a.scope.GetOnsetBounds(candidate.GetSymptom()).Start-candidate.CallPaths[0].Example.Duration)
+	var baseline []query.Row
+	for _, row := range rows[0] {
+		if !localize.IsDrained(row.Values[0], model.TimeRange{Start: windows.Baseline.Start, End: int64(row.Values[1])}, faultNanos) {
+			baseline = append(baseline, query.Row{Group: row.Group, Values: row.Values[:1]})
+		}
+	}
+	return attribution.ContrastReceivers(candidate.Service, baseline, rows[1]), nil
 }
 
 // contrastSpans compares the spans of the origin of candidate, in a sample of the spans of services.

@@ -124,3 +124,37 @@ func TestAnalyzeKeepsASlowDatabaseApartFromContention(t *testing.T) {
 	}
 	checkCauses(t, data.analyze(t, Request{}), "mysql dependency map[]")
 }
+
+func TestANodeIsBlamedOnlyIfItsRequestsEndWithTheOnset(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		lastRequest, failureShare float64
+		isBlamed                  bool
+	}{{-900, 1.0 / 6, false}, {-900, 0.1, false}, {-900, 0.35, false}, {-630, 1.0 / 6, true}, {-600, 1.0 / 6, true}} {
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for _, service := range []string{"ledger", "stock", "tax"} {
+				for seconds := range data.generateTimes(-2400, -1, 0.5) {
+					caller, callee := data.drawHop("gateway", 8, 0), data.drawHop(service, 6, 0)
+					if seconds > testCase.lastRequest {
+						callee.index = 1 + data.IntN(5)
+					}
+					caller.name, caller.resource = "POST /"+service, blocktest.Row{"resource.k8s.node.name": "edge"}
+					callee.resource = blocktest.Row{"resource.k8s.node.name": fmt.Sprint("node-", callee.index)}
+					if seconds < -600 || data.Float64() > testCase.failureShare {
+						data.addRequest(seconds, caller, callee)
+						continue
+					}
+					request := data.addSpan(caller.testInstance, nil, newHTTPSpan(caller.name, semconv.KindServer, 502), seconds, seconds+0.02)
+					data.addSpan(caller.testInstance, request, blocktest.Row{
+						"name": "POST", "kind": semconv.KindClient, "status": 2, "attr.peer.service": service, "attr.error.type": "ECONNREFUSED",
+					}, seconds+0.005, seconds+0.01)
+				}
+			}
+			if causes := formatCauses(data.analyze(t, Request{})); causes == "" || strings.Contains(causes, "node-0") != testCase.isBlamed {
+				t.Errorf("causes=%q, expected some, and node-0 among them: %t", causes, testCase.isBlamed)
+			}
+		})
+	}
+}

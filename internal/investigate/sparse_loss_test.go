@@ -3,6 +3,8 @@ package investigate
 import (
 	"strings"
 	"testing"
+
+	"github.com/epochstore/epochstore/internal/investigate/report"
 )
 
 func TestAnEmptyLastCellIsNoStopOfTelemetry(t *testing.T) {
@@ -59,4 +61,30 @@ func TestARolloutIsNotBlamedForTheCallsOfAnotherCaller(t *testing.T) {
 		data.addRequest(seconds, hops...)
 	}
 	checkCauses(t, data.analyze(t, Request{}), "ledger service map[]")
+}
+
+func TestARolloutIsNotBlamedForTheLossOfItsOwnRequests(t *testing.T) {
+	t.Parallel()
+	for _, hasOtherRoute := range []bool{false, true} {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-3600, -1, 3) {
+			hops := []testHop{data.drawHop("gateway", 2, 0), data.drawHop("shop", 6, 0), data.drawHop("ledger", 2, 0)}
+			if seconds > -900+72*float64(hops[1].index) {
+				hops[1].version = "v2"
+			}
+			if seconds < -700 {
+				data.addRequest(seconds, hops...)
+			}
+			if hops[0].name, hops[1].name = "GET /items", "GET /items"; hasOtherRoute {
+				data.addRequest(seconds, hops[:2]...)
+				data.addRequest(seconds, hops[:2]...)
+			}
+			if data.IntN(10) == 0 {
+				data.addRequest(seconds, data.drawHop("billing", 1, 0), hops[2])
+			}
+		}
+		if result := data.analyze(t, Request{}); strings.Contains(formatCauses(result), "release") || result.Verdict == report.VerdictNoAnomaly {
+			t.Errorf("has_other_route=%t: summary=%q, expected the loss without the release", hasOtherRoute, result.Summary)
+		}
+	}
 }

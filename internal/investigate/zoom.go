@@ -76,7 +76,7 @@ func (a *onsetStage) refineSymptom(ctx context.Context, symptom *detect.Symptom)
 		if best == nil {
 			return model.TimeRange{}
 		}
-		known = timeline.Cells[best.Cells.First]
+		known = timeline.GetLikelyOnset(&best.Shift)
 		symptom.Onset, symptom.OnsetBounds = known, timeline.GetOnsetBounds(&best.Shift)
 		return known
 	}

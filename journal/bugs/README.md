@@ -8,13 +8,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
-- [A drained node is blamed for later failures](investigation-drained-node.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
-- [The stated use of a full pod is that of a larger one](investigation-figure-of-larger-pod.md)
-- [A first limit that a container already fills is missed](investigation-first-limit.md)
-- [The onset of old, sparse failures is late](investigation-late-onset.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
-- [A gauge such as `max_rps` is taken for the requests](investigation-qualified-rate-gauge.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [`irate` spikes when a process replaces another within one export interval](irate-spikes-at-short-overlap.md)
@@ -52,6 +47,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A finished rollout was the cause](investigation-draining-instances.md)
 - [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
 - [Wrong answers of investigations that remain](investigation-open-findings.md)
+- [A gauge such as `max_rps` is taken for the requests](investigation-qualified-rate-gauge.md)
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [A recurring stop of the requests is no cause](investigation-recurring-stop.md)
 - [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
@@ -308,6 +304,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Sums that hid harm, or showed harm that was not there](investigation-diluted-harm.md)
 - [A route that displaces the usual requests is a cause](investigation-displacing-route.md)
 - [Undocumented conditions hid documented symptoms](investigation-documented-symptom-missed.md)
+- [A drained node is blamed for later failures](investigation-drained-node.md)
 - [One empty cell made a loss of requests a stop of telemetry](investigation-empty-last-cell-is-silence.md)
 - [Harm that had ended was a cause](investigation-ended-harm-is-cause.md)
 - [A limit counts after its series has ended](investigation-ended-limit.md)
@@ -315,7 +312,10 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An outage that had ended was the cause now](investigation-ended-outage-is-ongoing.md)
 - [Error logs that followed the traffic were a cause](investigation-error-logs-follow-traffic.md)
 - [The failure counter of one process was missed](investigation-failure-counter-of-one-process.md)
+- [A gauge of failures per second was never a symptom](investigation-failure-rate-gauge.md)
 - [Growing demand was blamed for an unrelated fault](investigation-fault-during-growth.md)
+- [The stated use of a full pod is that of a larger one](investigation-figure-of-larger-pod.md)
+- [A first limit that a container already fills is missed](investigation-first-limit.md)
 - [The caller of a flapping service was blamed](investigation-flapping-callee.md)
 - [The fault of one process "ended" between its exports](investigation-harm-ends-between-points.md)
 - [Another incident hid ongoing harm](investigation-harm-hidden-by-other-incident.md)
@@ -331,9 +331,11 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A large fleet missed lost requests against a given baseline](investigation-large-fleet-drops-lost-requests.md)
 - [Queue delay and missing spans vanished above 64 services](investigation-large-fleet-no-anomaly.md)
 - [The last scrape was not examined](investigation-last-scrape-ignored.md)
+- [The onset of old, sparse failures is late](investigation-late-onset.md)
 - [Late records became a cause](investigation-late-signal-false-cause.md)
 - [The records that had arrived were a cause](investigation-late-subset-is-cause.md)
 - [The stated limits did not hold for sparse metrics](investigation-limit-ignores-interval.md)
+- [Full pods were healthy if one node exported all limits](investigation-limits-of-one-exporter.md)
 - [Two limits gave no_anomaly without a gap](investigation-limits-without-gap.md)
 - [Turning debug logs off was a cause](investigation-log-level-change.md)
 - [A long window diluted an outage, with and without the index](investigation-long-window-dilutes-outage.md)
@@ -372,6 +374,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A rolling release was not named](investigation-rolling-release-missed.md)
 - [A harmless rollout was the cause of a named counter's fall](investigation-rollout-lowers-counter.md)
 - [The rollout of one caller is blamed for the lost calls of another](investigation-rollout-of-other-caller.md)
+- [A rollout was blamed when its service got no requests](investigation-rollout-without-requests.md)
 - [A scale-down during rising demand stayed inconclusive](investigation-scale-down-during-growth.md)
 - [A scale-up was an outage](investigation-scale-up-is-outage.md)
 - [The phases of scrapes invent or hide an exhausted resource](investigation-scrape-phases-of-limits.md)

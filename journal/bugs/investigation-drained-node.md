@@ -1,14 +1,18 @@
 # A drained node is blamed for later failures
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
 **Symptom.** A node was drained without errors. Five minutes later a share of all calls failed, and the node was the cause at 0.99, even for
 shares of 8% and 35%, which one node of six cannot explain.
 
-**Cause.** Not examined. A node that has lost its requests is probably taken for the target of the calls without a handler.
+**Cause.** A call without a handler does not record its target. Both the comparison of receivers and the search for shared faults gave such calls to the
+instances that had requests in the baseline and none since, whenever those had ended.
 
-**Attempts.** None yet. The end of its requests would have to agree with the onset, and its share with that of the failures.
+**Fix.** `localize.IsDrained` leaves out an instance whose requests had ended, beyond chance, over a minute before the first lost call started.
+The minute covers the spans that a dying process has not exported.
 
-**Test.** `TestKnownBugADrainedNodeIsBlamed` is the expected failure.
+**Test.** `TestANodeIsBlamedOnlyIfItsRequestsEndWithTheOnset`, seen failing.
+
+**Cost.** One more aggregate in one query. A node that was drained within that minute is still blamed, because its death gives the same data.

@@ -1,6 +1,6 @@
 # The stated use of a full pod is that of a larger one
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -9,6 +9,8 @@ Status: open
 **Cause.** `PairLimits` scales the use of each host, but the evidence queries the maximum of all of them. Where one cAdvisor reports all pods,
 the comparison of hosts does not separate them either.
 
-**Attempts.** None yet. The symptom would have to keep the pod whose share is the greatest.
+**Fix.** If the limits differ, the symptom keeps the pod or host with the greatest share. The evidence selects it, and the figure names it.
 
-**Test.** `TestKnownBugTheFigureOfAFullPodIsThatOfALargerOne` is the expected failure.
+**Test.** `TestTheFigureOfAFullPodIsItsOwn`, seen failing.
+
+**Cost.** The figure of a pod that is newer than the baseline has no earlier level.

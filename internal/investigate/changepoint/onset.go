@@ -63,6 +63,19 @@ func (s *scanner) fitOnset(shift *Shift) {
 	}
 }
 
+// findLikelyStart returns Shift.LikelyStart. A closed Timeline scores an onset without the current cells before it, so it
+// leaves out those that are only a little better by chance.
+func (s *scanner) findLikelyStart(shift *Shift) (startNanos int64) {
+	boundary, maxExcess := s.test.getBoundary(shift.Baseline, shift.Current), 0.0
+	for cell := shift.Cells.First - 1; cell >= s.CurrentStart && !s.IsOpen; cell-- {
+		total := s.sumCells(Interval{cell, shift.Cells.First})
+		if excess := s.test.getSign() * (total.Sum - float64(boundary*total.Weight)); excess > maxExcess {
+			startNanos, maxExcess = s.Cells[cell].Start, excess
+		}
+	}
+	return startNanos
+}
+
 // estimateUnitVariance returns the variance of one unit of weight in span, from the differences of adjacent cells.
 func (s *scanner) estimateUnitVariance(span Interval, shift *Shift) float64 {
 	var previous Sample

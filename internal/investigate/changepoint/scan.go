@@ -266,6 +266,7 @@ func (s *scanner) evaluateCells(cells Interval) Shift {
 	}
 	s.excludeOnsetCell(&shift)
 	s.fitOnset(&shift)
+	shift.LikelyStart = s.findLikelyStart(&shift)
 	s.measureEvidence(&shift)
 	// The prior divides its mass among the onsets, so the search is paid for.
 	shift.Evidence -= portable.Log(float64(len(s.Cells)-min(s.CurrentStart, shift.OnsetCells.First)) /

@@ -81,6 +81,14 @@ func (t *Timeline) GetOnsetTimes(cell int) model.TimeRange {
 	return t.Cells[cell]
 }
 
+// GetLikelyOnset returns the cell in which shift most likely starts.
+func (t *Timeline) GetLikelyOnset(shift *Shift) model.TimeRange {
+	if shift.LikelyStart == 0 {
+		return t.Cells[shift.Cells.First]
+	}
+	return t.Cells[t.FindCell(Interval{End: shift.Cells.First}, shift.LikelyStart)]
+}
+
 // GetOnsetBounds returns the time in which the onset of shift is credible. A step late in a cell shows only in the next.
 func (t *Timeline) GetOnsetBounds(shift *Shift) model.TimeRange {
 	cells := Interval{shift.Cells.First, max(shift.OnsetCells.End, shift.Cells.First+1)}

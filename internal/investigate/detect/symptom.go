@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -77,6 +78,9 @@ type Symptom struct {
 	Limit    float64              `cbor:"36,keyasint,omitzero"`
 	// LoweredLimit is set if the share of Limit has risen mostly because that has fallen.
 	LoweredLimit *LimitMetric `cbor:"82,keyasint,omitzero"`
+	// FullestInstance, if set, is the query field and value of the pod or host with the greatest share of its limit. The
+	// limits differ, so the levels are scaled, and the greatest use can be that of another one.
+	FullestInstance summary.Label `cbor:"84,keyasint,omitzero"`
 	// Unit is "ratio" for a share, "ms", "1/s", or the unit of a metric.
 	Unit string `cbor:"37,keyasint,omitzero"`
 	// Severity, in [0, 1], compares degradation across kinds and services. See ComputeSeverity.

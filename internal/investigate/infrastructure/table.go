@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/portable"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
@@ -54,7 +55,11 @@ type group struct {
 	baseline    changepoint.Sample
 	cells       []cell
 	cellIndexes map[ends]int
-	servers     []int // The instances that have handled a call in either window.
+	servers     []int // The instances that have handled a call in either window, and were not drained before the fault.
+	// baselineEnds has the end times of the calls of the baseline by server. Those of unknownInstance have failed.
+	baselineEnds map[int][]int64
+	// lostNanos is the duration of the longest current call without a handler.
+	lostNanos int64
 }
 
 // CalleeClass is a set of kinds of callees.
@@ -94,7 +99,7 @@ func (t *Table) internGroup(edge Edge) *group {
 		t.groupsByEdge = map[Edge]*group{}
 	}
 	if t.groupsByEdge[edge] == nil {
-		t.groupsByEdge[edge] = &group{Edge: edge, cellIndexes: map[ends]int{}}
+		t.groupsByEdge[edge] = &group{Edge: edge, cellIndexes: map[ends]int{}, baselineEnds: map[int][]int64{}}
 		t.groups = append(t.groups, t.groupsByEdge[edge])
 	}
 	return t.groupsByEdge[edge]
@@ -151,13 +156,16 @@ func (t *Table) AddSpans(windows [2][]localize.ResolvedSpan) {
 				g.servers = append(g.servers, key.server)
 			}
 			if window == 0 {
-				addSample(&g.baseline, sample)
-			} else {
-				g.addRecords(key, sample)
+				if addSample(&g.baseline, sample); key.server != unknownInstance || span.IsBad {
+					g.baselineEnds[key.server] = append(g.baselineEnds[key.server], span.EndNanos)
+				}
+			} else if g.addRecords(key, sample); key.server == unknownInstance {
+				g.lostNanos = max(g.lostNanos, span.Duration)
 			}
 		}
 	}
 	for _, g := range t.groups {
+		g.removeDrainedServers()
 		g.assignLostCalls()
 	}
 }
@@ -185,12 +193,36 @@ func classifyCallee(span *localize.ResolvedSpan) CalleeClass {
 	}
 }
 
+// isIdle reports whether no current call has reached server.
+func (g *group) isIdle(server int) bool {
+	return !slices.ContainsFunc(g.cells, func(c cell) bool { return c.server == server && c.Weight > 0 })
+}
+
+// removeDrainedServers removes the idle servers that the clients had stopped calling before they lost a call.
+func (g *group) removeDrainedServers() {
+	var baseline model.TimeRange
+	for _, times := range g.baselineEnds {
+		baseline = baseline.Union(model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1})
+	}
+	g.servers = slices.DeleteFunc(g.servers, func(server int) bool {
+		times := g.baselineEnds[server]
+		if len(times) == 0 || !g.isIdle(server) {
+			return false
+		}
+		active, lossNanos := model.TimeRange{Start: baseline.Start, End: slices.Max(times)}, baseline.End
+		for _, endNanos := range g.baselineEnds[unknownInstance] {
+			if endNanos > active.End {
+				lossNanos = min(lossNanos, endNanos)
+			}
+		}
+		return localize.IsDrained(float64(len(times)), active, lossNanos-g.lostNanos)
+	})
+}
+
 // findIdleServers returns the servers that no call has reached, and the probability that the lostCount of all callCount
 // calls were those to some of them, instead of a share of the calls to each server.
 func (g *group) findIdleServers(callCount, lostCount float64) (idleServers []int, downProbability float64) {
-	idleServers = slices.DeleteFunc(slices.Clone(g.servers), func(server int) bool {
-		return slices.ContainsFunc(g.cells, func(c cell) bool { return c.server == server && c.Weight > 0 })
-	})
+	idleServers = slices.DeleteFunc(slices.Clone(g.servers), func(server int) bool { return !g.isIdle(server) })
 	if lostCount == 0 || len(idleServers) == 0 || len(idleServers) == len(g.servers) {
 		return nil, 0
 	}

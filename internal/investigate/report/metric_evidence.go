@@ -320,12 +320,19 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	if _, isGauge := gaugeOperations[symptom.Measure]; !isGauge {
 		subject = queries[0].describeRows()
 	}
+	var instanceText string
+	if symptom.FullestInstance.Key != "" {
+		instanceText = " on " + symptom.FullestInstance.Value
+	}
 	addWindow := func(text string, times model.TimeRange) *Query {
 		request := MetricQuery{symptom, times, p.CanQueryExactCounts}.BuildRequest()
+		if instance := symptom.FullestInstance; instance.Key != "" {
+			request.Filter = append(request.Filter, FilterEqual(instance.Key, instance.Value))
+		}
 		if !times.IsEmpty() {
 			times.Start = int64(request.Start)
 		}
-		return p.addQuery(subject+text, times, request)
+		return p.addQuery(subject+instanceText+text, times, request)
 	}
 	comparedMeasurement := measurement{
 		figure:   Figure{Signal: convertSignal(model.Metrics), Unit: symptom.Unit},
@@ -352,7 +359,7 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	if symptom.IsOfBusiestInstance {
 		name += "the worst process of "
 	}
-	comparedMeasurement.figure.Name = name + symptom.Service + " " + formatMetric(symptom)
+	comparedMeasurement.figure.Name = name + symptom.Service + " " + formatMetric(symptom) + instanceText
 	comparedMeasurement.computeLevel = func(q *Query) float64 {
 		window := queries[1]
 		if q == comparedMeasurement.baseline {

@@ -65,9 +65,13 @@ func (d *detector) measureLoad(f *family, selection instanceSelection) load {
 	}
 	if stated, scale := d.findLimitFamily(f); stated != nil && result.limit > 0 && f.Measure == semconv.MeasureUsage {
 		limits := d.buildLimits(stated, scale)
+		firstCell := slices.IndexFunc(limits, func(limit changepoint.Sample) bool { return limit.Weight > 0 })
 		result.shares = d.buildSeries(func(cell int) (sum, weight float64) {
-			// Before it had a limit, the use counts against the last one.
-			return result.values[cell].Sum / cmp.Or(limits[cell].Sum, result.limit), result.values[cell].Weight
+			// Without a limit, the use counts against the last one. Before the first, it cannot have been exhausted.
+			if sum, weight = result.values[cell].Sum/cmp.Or(limits[cell].Sum, result.limit), result.values[cell].Weight; cell < firstCell {
+				sum = min(sum, contendedShare*weight)
+			}
+			return sum, weight
 		})
 	} else if result.limit > 0 {
 		result.shares = d.mapLevels(result.values, func(level float64) float64 {
