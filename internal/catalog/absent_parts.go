@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,7 +22,13 @@ const (
 type Absence struct {
 	FirstEpoch model.EpochNumber `cbor:",omitempty"` // Zero if the part has never been absent.
 	EndEpoch   model.EpochNumber `cbor:",omitempty"` // Exclusive. Zero until the object returns.
-	// IsFinal means that a resend can have stored rows of the part again, so that it returns only with AcceptsDuplicates.
+	// ResendEpoch is zero unless other parts can have rows of this one. Their AllRowsEpoch is then at least this, and the
+	// part returns only by a ComparedPart.
+	ResendEpoch model.EpochNumber `cbor:",omitempty"`
+	// ReturnIndex is the catalog index from which a part with a ResendEpoch awaits its comparison, or zero. No resend may
+	// store its rows meanwhile.
+	ReturnIndex uint64 `cbor:",omitempty"`
+	// IsFinal means that such rows can have other times, which no comparison finds. ReturnIndex needs AcceptsDuplicates.
 	IsFinal bool `cbor:",omitempty"`
 	// EarlierRanges are the previous absences that had a readable epoch when this one began. An update replaces the slice.
 	EarlierRanges []epochRange `cbor:",omitempty"`
@@ -56,16 +63,32 @@ func (p *Part) IsAbsent() bool { return p.Absence.FirstEpoch != 0 && p.Absence.E
 
 // AbsenceCommand changes the Absence of live parts with rows from the next epoch on, and states the loss of those rows.
 type AbsenceCommand struct {
-	Lost    []model.PartID `cbor:",omitempty"`
-	IsFinal bool           `cbor:",omitempty"` // Of Lost.
+	Lost []model.PartID `cbor:",omitempty"`
+	// ResendEpoch, unless it is zero, lowers that of Lost. IsFinal is of Lost too.
+	ResendEpoch model.EpochNumber `cbor:",omitempty"`
+	IsFinal     bool              `cbor:",omitempty"`
 	// Unarchive, if set, lists the parts of Lost. Its parts first replace their manifest file.
 	Unarchive *ArchiveCommand `cbor:",omitempty"`
 	// Returned have their objects again. Those with Absence.IsFinal stay absent, unless AcceptsDuplicates is set.
 	Returned          []model.PartID `cbor:",omitempty"`
 	AcceptsDuplicates bool           `cbor:",omitempty"`
+	// Compared excludes the other fields.
+	Compared *ComparedPart `cbor:",omitempty"`
+}
+
+// ComparedPart ends the absence of a part whose rows have been compared with those of the resends.
+type ComparedPart struct {
+	ID          model.PartID
+	ReturnIndex uint64 // That of its Absence before the comparison.
+	// Outputs replace the part if ResentRowCount is positive. They have its other rows.
+	ResentRowCount int64  `cbor:",omitempty"`
+	Outputs        []Part `cbor:",omitempty"`
 }
 
 func (c *contents) updateAbsences(command *AbsenceCommand) error {
+	if command.Compared != nil {
+		return c.returnComparedPart(command.Compared)
+	}
 	lostParts, err := c.resolveLostParts(command)
 	if err != nil {
 		return err
@@ -80,7 +103,10 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 			part.Absence = c.beginAbsence(part.Absence)
 			c.recordAbsenceChange(&part)
 		}
-		part.Absence.IsFinal = part.Absence.IsFinal || command.IsFinal
+		if command.ResendEpoch != 0 {
+			part.Absence.ResendEpoch = min(cmp.Or(part.Absence.ResendEpoch, command.ResendEpoch), command.ResendEpoch)
+		}
+		part.Absence.IsFinal, part.Absence.ReturnIndex = part.Absence.IsFinal || command.IsFinal, 0
 		c.parts.replace(&part)
 	}
 	if losses = mergeLosses(losses); len(losses) > 0 {
@@ -90,12 +116,55 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 		c.addLosses(losses...)
 	}
 	for _, id := range command.Returned {
-		if part := c.parts.get(id); part != nil && part.IsAbsent() && (!part.Absence.IsFinal || command.AcceptsDuplicates) {
+		switch part := c.parts.get(id); {
+		case part == nil || !part.IsLive() || !part.IsAbsent() || part.Absence.IsFinal && !command.AcceptsDuplicates:
+		case part.Absence.ResendEpoch == 0:
+			c.endAbsence(*part)
+		case part.Absence.ReturnIndex == 0:
 			updatedPart := *part
-			updatedPart.Absence.EndEpoch, updatedPart.Absence.IsFinal = c.getNextEpochNumber(), false
+			updatedPart.Absence.ReturnIndex, updatedPart.Absence.IsFinal = c.Index, false
 			c.parts.replace(&updatedPart)
-			c.recordAbsenceChange(part)
 		}
+	}
+	return nil
+}
+
+func (c *contents) endAbsence(part Part) {
+	part.Absence = Absence{
+		FirstEpoch: part.Absence.FirstEpoch, EndEpoch: c.getNextEpochNumber(), EarlierRanges: part.Absence.EarlierRanges,
+	}
+	c.parts.replace(&part)
+	c.recordAbsenceChange(&part)
+}
+
+func (c *contents) returnComparedPart(compared *ComparedPart) error {
+	inputs, err := c.getLiveParts([]model.PartID{compared.ID})
+	if err != nil {
+		return err
+	}
+	input, nextEpoch := inputs[0], c.getNextEpochNumber()
+	switch outputRowCount := countRows(compared.Outputs...); {
+	case compared.ReturnIndex == 0 || input.Absence.ReturnIndex != compared.ReturnIndex:
+		return model.Errorf(model.CodeConflict, "part=%d has return_index=%d, expected %d",
+			input.ID, input.Absence.ReturnIndex, compared.ReturnIndex)
+	case compared.ResentRowCount == 0 && len(compared.Outputs) == 0:
+		c.endAbsence(input)
+		return nil
+	case compared.ResentRowCount+outputRowCount != countRows(input):
+		return model.Errorf(model.CodeInvalidArgument, "part=%d has row_count=%d, not resent_count=%d and output_count=%d",
+			input.ID, countRows(input), compared.ResentRowCount, outputRowCount)
+	}
+	if err := c.validateOutputs(compared.Outputs...); err != nil {
+		return err
+	}
+	input.EndEpoch = nextEpoch
+	c.parts.replace(&input)
+	c.recordAbsenceChange(&input)
+	for _, output := range compared.Outputs { // As after a MaskCommand, earlier epochs keep the input.
+		output.Level = max(output.Level, input.Level)
+		output.Visibility = Visibility{FirstRowEpoch: nextEpoch, AllRowsEpoch: input.AllRowsEpoch}
+		output.inheritFirstCommitEpoch(inputs)
+		c.addPart(output, Rewritten, nextEpoch)
 	}
 	return nil
 }

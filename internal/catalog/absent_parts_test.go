@@ -134,3 +134,28 @@ func TestRecoveryBeforeVersion060CanHaveLostAnyEarlierIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestResentPartReturnsOnlyByACurrentComparison(t *testing.T) {
+	f := newFixture(t)
+	part := f.addColdPart()
+	ids, before := []model.PartID{part.ID}, f.pin(time.Hour).Epoch
+	beginReturn := func() *ComparedPart {
+		f.mustApply(Command{Absence: &AbsenceCommand{Lost: ids, ResendEpoch: before.Number + 1}})
+		f.mustApply(Command{Absence: &AbsenceCommand{Returned: ids}})
+		return &ComparedPart{ID: part.ID, ReturnIndex: f.state.GetPart(part.ID).Absence.ReturnIndex, ResentRowCount: 1}
+	}
+	outdated, current := beginReturn(), beginReturn()
+	expected, unpacked := f.state.GetPart(part.ID), Absence{}
+	err := unpackParts(packPartList([]Part{*expected}), checkpointVersion, func(part *Part) { unpacked = part.Absence })
+	if err != nil || !expected.IsAbsent() || !reflect.DeepEqual(unpacked, expected.Absence) {
+		t.Errorf("unpacked absence=%+v error=%v, expected the open absence=%+v", unpacked, err, expected.Absence)
+	}
+	f.expectError(Command{Absence: &AbsenceCommand{Compared: outdated}}, model.CodeConflict)
+	miscounted := ComparedPart{ID: part.ID, ReturnIndex: current.ReturnIndex, ResentRowCount: 2}
+	f.expectError(Command{Absence: &AbsenceCommand{Compared: &miscounted}}, model.CodeInvalidArgument)
+	f.mustApply(Command{Absence: &AbsenceCommand{Compared: current}})
+	f.seal(2 * RecentEpochLifetime)
+	if beforeCount, count := f.countPlannedRows(before), f.countPlannedRows(f.state.GetNewestEpoch()); beforeCount != 1 || count != 0 {
+		t.Errorf("row_count=%d before the loss and row_count=%d after it, expected 1 and 0", beforeCount, count)
+	}
+}

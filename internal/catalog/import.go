@@ -127,7 +127,10 @@ func (c *contents) importPart(part *Part) {
 		part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch}, false
 		part.Log.After, part.Log.Through = 0, 0
 		if part.IsAbsent() {
-			part.Absence = Absence{FirstEpoch: part.BeginEpoch, IsFinal: part.Absence.IsFinal}
+			wasResent := part.Absence.ResendEpoch != 0
+			if part.Absence = (Absence{FirstEpoch: part.BeginEpoch, IsFinal: part.Absence.IsFinal}); wasResent {
+				part.Absence.ResendEpoch = part.BeginEpoch
+			}
 		} else {
 			part.Absence = Absence{}
 		}

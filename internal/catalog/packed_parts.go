@@ -97,7 +97,8 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 	if part.ShardCount != 0 {
 		flags |= hasShardCountFlag
 	}
-	if part.Absence.FirstEpoch != 0 || part.Absence.EndEpoch != 0 || part.Absence.IsFinal {
+	if part.Absence.FirstEpoch != 0 || part.Absence.EndEpoch != 0 || part.Absence.IsFinal ||
+		part.Absence.ResendEpoch != 0 || part.Absence.ReturnIndex != 0 {
 		flags |= hasAbsenceFlag
 	}
 	if part.Absence.IsFinal {
@@ -115,7 +116,8 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(part.ShardCount))
 	}
 	if flags&hasAbsenceFlag != 0 {
-		buffer = wire.AppendUvarints(buffer, uint64(part.Absence.FirstEpoch), uint64(part.Absence.EndEpoch))
+		buffer = wire.AppendUvarints(buffer, uint64(part.Absence.FirstEpoch), uint64(part.Absence.EndEpoch),
+			uint64(part.Absence.ResendEpoch), part.Absence.ReturnIndex)
 	}
 	if ranges := part.Absence.EarlierRanges; len(ranges) > 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(len(ranges)))
@@ -140,6 +142,7 @@ func readVisibility(reader *wire.Reader, part *Part) {
 	if flags&hasAbsenceFlag != 0 {
 		part.Absence = Absence{
 			FirstEpoch: model.EpochNumber(reader.ReadUvarint()), EndEpoch: model.EpochNumber(reader.ReadUvarint()),
+			ResendEpoch: model.EpochNumber(reader.ReadUvarint()), ReturnIndex: reader.ReadUvarint(),
 			IsFinal: flags&isFinalAbsenceFlag != 0,
 		}
 	}

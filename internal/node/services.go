@@ -196,6 +196,7 @@ func (n *node) createStorage() (err error) {
 		ColdHorizonPath: n.directory.getPath(coldHorizonFileName),
 		MergeDelay:      tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
 		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond), RefillDelay: tiers.RefillDelay,
+		FlushResends:              func(ctx context.Context) error { return n.shards.FlushResends(ctx) },
 		GetRollupLag:              func() time.Duration { return n.rollups.GetFollowLag() },
 		ObjectScrubBytesPerSecond: int64(tiers.ObjectScrubBytesPerSecond),
 	})

@@ -42,7 +42,8 @@ type attempt struct {
 	gapTimer   <-chan time.Time
 	isGapFinal bool // The wait is over, and the replica has confirmed its leadership since.
 	comparison *rowComparison
-	isResent   bool // See moveToResentSession.
+	done       chan struct{} // See trackComparisonLocked.
+	isResent   bool          // See moveToResentSession.
 }
 
 // decision is the outcome of one check of a batch. With all fields zero, the batch is new and next in sequence.
@@ -86,6 +87,7 @@ func (a *attempt) encodeBody() {
 func (a *attempt) run(ctx context.Context) (Receipt, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	defer a.untrackComparisonLocked()
 	batch := a.batch
 	for a.leader != nil && (batch.claimHolder == nil || batch.claimHolder == a.leader) {
 		if err := a.checkRoutesLocked(); err != nil {

@@ -94,6 +94,10 @@ func (n *fakeNode) FindStoredRows(_ context.Context, rows *block.Block, _ tier.R
 	return listRowIndexes(rows.RowCount), nil
 }
 
+func (n *fakeNode) FinalizeAbsences(context.Context, *block.Block, model.TimeRange, model.EpochNumber) error {
+	return nil
+}
+
 func (n *fakeNode) CanHaveRestoredRows(string, model.Signal, model.TimeRange) bool { return false }
 
 // storeWithLoss has lost all objects of the batch index, and with isLost also their rows.

@@ -44,6 +44,7 @@ type FileStore interface {
 	batchindex.Store
 	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
 	FindStoredRows(ctx context.Context, rows *block.Block, query tier.RowQuery) ([]uint32, error)
+	FinalizeAbsences(ctx context.Context, rows *block.Block, times model.TimeRange, lastEpoch model.EpochNumber) error
 	CanHaveRestoredRows(tenant string, signal model.Signal, times model.TimeRange) bool
 }
 
@@ -109,6 +110,7 @@ func NewManager(options Options) *Manager {
 	m.metrics = newMetrics(m)
 	rpc.Register(options.Transport, flushMethod, m.handleFlush)
 	rpc.Register(options.Transport, syncCatalogMethod, m.handleSyncCatalog)
+	rpc.Register(options.Transport, awaitComparisonsMethod, m.handleAwaitComparisons)
 	rpc.Register(options.Transport, commandMethod, m.handleCommand)
 	rpc.Register(options.Transport, lookupMethod, m.handleLookup)
 	rpc.Register(options.Transport, newerOriginsMethod, m.handleNewerOrigins)

@@ -52,13 +52,14 @@ type rowDoubt struct {
 	// A rowComparison is void once these have changed, because another attempt can have been stored.
 	version  batchindex.Version
 	logIndex uint64
+	term     uint64 // FlushResends awaits only the attempts of the current leader.
 }
 
 func (d *rowDoubt) exists() bool { return len(d.attempts) > 0 || d.isSkipped }
 
 // findDoubtLocked checks outcome, which must not wait. Like findLocked, it can add unanswered queries.
 func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
-	doubt := rowDoubt{version: a.getIndexVersionLocked()}
+	doubt := rowDoubt{version: a.getIndexVersionLocked(), term: a.leader.term}
 	earlier := earlierAttempt{source: a.header.Stream.Source}
 	contentKey, isConflict := a.batch.entry.contentKey, model.HasCode(outcome.err, model.CodeConflict)
 	if contentKey == (batchindex.Key{}) || outcome.err != nil && !isConflict {
@@ -101,14 +102,14 @@ func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
 		doubt.attempts, doubt.isSkipped = a.comparison.attempts, a.comparison.isSkipped
 		return doubt
 	case isConflict && a.table.Streams[a.header.Stream].hasSkipped(a.header.Sequence):
-		if doubt.isSkipped = true; a.manager.canBeInLostIndex(a.batch, search.LostEpoch) {
+		if doubt.isSkipped = true; a.manager.canBeInLostIndex(a.batch, search.LostEpoch, search.HasLostObject) {
 			earlier.evidence, earlier.lastEpoch = hasLostIndex, search.LostEpoch
 		}
 	case isConflict && (search.LostEpoch != 0 || a.canLackBatch()):
 		earlier.evidence, earlier.lastEpoch = hasUsedSequence, search.LostEpoch
 	case isConflict:
 		return doubt
-	case a.manager.canBeInLostIndex(a.batch, search.LostEpoch):
+	case a.manager.canBeInLostIndex(a.batch, search.LostEpoch, search.HasLostObject):
 		earlier.evidence, earlier.lastEpoch = hasLostIndex, search.LostEpoch
 	case a.canBeRestoredLocked():
 		earlier.evidence = hasRestoredTime
@@ -159,7 +160,10 @@ func (m *Manager) getAttemptPresence(batch *Batch, receiveTime firstReceiveTime)
 
 // canBeInLostIndex reports whether a surviving part can have rows of batch whose index file of lostEpoch is lost. One
 // row from a fast clock in that file must not make every current batch a possible retry.
-func (m *Manager) canBeInLostIndex(batch *Batch, lostEpoch model.EpochNumber) bool {
+func (m *Manager) canBeInLostIndex(batch *Batch, lostEpoch model.EpochNumber, hasLostObject bool) bool {
+	if hasLostObject && batch.hasUntimedRow() { // See omitPartsOfUntimedRows.
+		return true
+	}
 	if lostEpoch == 0 || !batch.hasTimedRow() {
 		return false
 	}
@@ -213,7 +217,9 @@ func (a *attempt) resolveDoubtLocked(
 			err = model.Errorf(model.CodeUnavailable, "flush an earlier attempt of the batch: %v", err)
 		}
 		return Receipt{}, false, err
-	case comparison == nil || comparison.version != doubt.version || comparison.logIndex != doubt.logIndex:
+	case comparison == nil || comparison.version != doubt.version || comparison.logIndex != doubt.logIndex ||
+		comparison.term != doubt.term:
+		a.trackComparisonLocked()
 		a.runWait(func() { a.comparison, err = a.manager.compareRows(ctx, a.batch, doubt) })
 		return Receipt{}, false, err
 	}

@@ -106,37 +106,6 @@ func TestRowsDecideWhetherABatchOfALostIndexIsStored(t *testing.T) {
 	}
 }
 
-// storeWithQueryLog has no rows, and records RowQuery.CanBeNew of each search.
-type storeWithQueryLog struct {
-	FileStore
-	canBeNew *[]bool
-}
-
-func (s storeWithQueryLog) FindStoredRows(_ context.Context, _ *block.Block, query tier.RowQuery) ([]uint32, error) {
-	*s.canBeNew = append(*s.canBeNew, query.CanBeNew)
-	return nil, nil
-}
-
-func TestBatchCanBeNewOnlyWithoutProofOfAnEarlierAttempt(t *testing.T) {
-	for _, isIndexLost := range []bool{false, true} {
-		cluster, batch := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", time.Second, 2*time.Second)
-		cluster.mustSend(t, batch)
-		cluster.flushAndRelease(t)
-		manager := cluster.leader.replica.manager
-		if isIndexLost {
-			cluster.moveIndexesToBucket(t)
-			manager.loseIndexObjects(false)
-		} else {
-			cluster.expireFlushedPart(t)
-		}
-		var canBeNew []bool
-		manager.options.Store = storeWithQueryLog{manager.options.Store, &canBeNew}
-		if cluster.mustSend(t, batch); !slices.Equal(slices.Compact(canBeNew), []bool{isIndexLost}) {
-			t.Errorf("is_index_lost=%t: the searches have can_be_new=%v", isIndexLost, canBeNew)
-		}
-	}
-}
-
 func TestRepeatableLineBesideALostIndexIsRefusedUnlessNumbered(t *testing.T) {
 	for _, metadata := range []Metadata{{BatchID: "a"}, {Sequence: 1}} {
 		cluster, batch := newTestCluster(t), newTestBatch(metadata, "body", -1)

@@ -64,8 +64,11 @@ func (m *Manager) compareRows(ctx context.Context, batch *Batch, doubt rowDoubt)
 		}
 		c.isComplete = len(c.storedRows) == c.rowCount
 	}
-	if c.isComplete || len(c.storedRows) == 0 || batch.RefusalIfNew != nil {
+	if c.isComplete || batch.RefusalIfNew != nil {
 		return c, nil
+	}
+	if err := m.omitPartsOfUntimedRows(ctx, c, batch); err != nil || len(c.storedRows) == 0 {
+		return c, wrapSearchError(err)
 	}
 	return c, c.decodeRemainingRows(ctx, batch.sentPayload)
 }
@@ -82,7 +85,7 @@ type attemptRows struct {
 func (m *Manager) addStoredRows(
 	ctx context.Context, c *rowComparison, batch *Batch, earlier earlierAttempt, query tier.RowQuery,
 ) error {
-	query.IsRestored, query.CanBeNew = earlier.evidence == hasRestoredTime, earlier.evidence >= hasLostIndex
+	query.IsRestored = earlier.evidence == hasRestoredTime
 	if query.IsRestored && !batch.canIdentifyRows(earlier.evidence, listRowIndexes(c.rowCount)) {
 		return nil
 	}
@@ -111,7 +114,7 @@ func (m *Manager) addStoredRows(
 		}
 	}
 	switch {
-	case !query.CanBeNew:
+	case earlier.evidence < hasLostIndex:
 		// The equal rows can be those of another batch, whose part has survived.
 		if result.foundCount > 0 && m.canHaveLostParts(batch) && !result.identifiesBatch(batch, earlier.evidence) {
 			unknownCount = len(result.rows)

@@ -53,6 +53,8 @@ type lookupResponse struct {
 	Counts    *storedCounts     `cbor:",omitempty"`
 	// ReceiveTime is firstReceiveTime.exact. Release 0.5.0 does not send it.
 	ReceiveTime int64 `cbor:",omitempty"`
+	// HasLostObject is that of batchindex.Search. Release 0.5.0 does not send it.
+	HasLostObject bool `cbor:",omitempty"`
 	// HasLease is Batch.HasSpreadLease, and RefusesSpread means that no lease covers the batch.
 	HasLease      bool `cbor:",omitempty"`
 	RefusesSpread bool `cbor:",omitempty"`
@@ -168,7 +170,7 @@ func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (R
 		return Receipt{}, errNoSpreadLease
 	case response.IsDuplicate:
 		earlier.evidence = hasKey
-	case m.canBeInLostIndex(batch, response.LostEpoch):
+	case m.canBeInLostIndex(batch, response.LostEpoch, response.HasLostObject):
 		earlier.evidence = hasLostIndex
 	default:
 		return Receipt{}, nil
@@ -217,7 +219,7 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		var search batchindex.Search
 		search, err = r.searchFiles(ctx, &request, request.Key, version)
 		response.IsDuplicate, response.Sequence, response.KeyEpoch = search.Sequence != 0, search.Sequence, search.KeyEpoch
-		response.KeyFileEndTime, response.LostEpoch = search.KeyFileEndTime, search.LostEpoch
+		response.KeyFileEndTime, response.LostEpoch, response.HasLostObject = search.KeyFileEndTime, search.LostEpoch, search.HasLostObject
 		for index := 0; response.IsDuplicate && err == nil && index < len(counts) && (index == 0 || counts[0] != 0); index++ {
 			search, err = r.searchFiles(ctx, &request, hashCountKey(request.Key, index), version)
 			counts[index], response.Counts = search.Sequence, &counts

@@ -28,12 +28,17 @@ func (s *Store) selectLostParts(parts []*catalog.Part, manifest *catalog.Part) (
 		return !s.Bucket.IsKnownLost(entry)
 	})
 	if manifest != nil && len(lost.parts) > 0 {
-		lost.unarchive = &catalog.ArchiveCommand{Manifest: *manifest}
-		for _, entry := range parts {
-			lost.unarchive.Inputs = append(lost.unarchive.Inputs, *entry)
-		}
+		lost.unarchive = newUnarchiveCommand(manifest, parts)
 	}
 	return lost
+}
+
+func newUnarchiveCommand(manifest *catalog.Part, listedParts []*catalog.Part) *catalog.ArchiveCommand {
+	command := &catalog.ArchiveCommand{Manifest: *manifest}
+	for _, entry := range listedParts {
+		command.Inputs = append(command.Inputs, *entry)
+	}
+	return command
 }
 
 // UpdateAbsences removes the parts with lost objects from later plans, and brings back those whose objects have returned.
@@ -71,13 +76,14 @@ func (s *Store) findAndCommitLosses(
 	}
 	survivingParts, err := s.Bucket.RemoveLostParts(ctx, parts, maxWait)
 	if err == nil {
-		_, err = s.commitAbsences(ctx, s.selectLostParts(parts, manifest), false)
+		_, err = s.commitAbsences(ctx, s.selectLostParts(parts, manifest), catalog.AbsenceCommand{})
 	}
 	return survivingParts, err
 }
 
 // commitAbsences looks up each object once more, since a node remembers a loss. It reports whether one has returned.
-func (s *Store) commitAbsences(ctx context.Context, lost lostParts, isFinal bool) (hasReturned bool, err error) {
+// The lost parts get the ResendEpoch and IsFinal of resend.
+func (s *Store) commitAbsences(ctx context.Context, lost lostParts, resend catalog.AbsenceCommand) (hasReturned bool, err error) {
 	parts := slices.DeleteFunc(slices.Clone(lost.parts), func(entry *catalog.Part) bool { return entry.Absence.IsFinal })
 	chunkSize := maxAbsenceCount
 	if lost.unarchive != nil { // The file has one tenant, and its parts get other IDs.
@@ -85,12 +91,13 @@ func (s *Store) commitAbsences(ctx context.Context, lost lostParts, isFinal bool
 	}
 	for chunk := range slices.Chunk(parts, chunkSize) {
 		exists, err := s.checkObjects(ctx, chunk)
-		command := catalog.AbsenceCommand{IsFinal: isFinal, Unarchive: lost.unarchive}
+		command := catalog.AbsenceCommand{ResendEpoch: resend.ResendEpoch, IsFinal: resend.IsFinal, Unarchive: lost.unarchive}
 		for index, entry := range chunk {
 			hasReturned = hasReturned || exists[index]
-			if exists[index] && entry.IsAbsent() {
+			isReturning, lacksEpoch := entry.Absence.ReturnIndex != 0, resend.ResendEpoch != 0 && entry.Absence.ResendEpoch == 0
+			if exists[index] && entry.IsAbsent() && !isReturning {
 				command.Returned = append(command.Returned, entry.ID)
-			} else if !exists[index] && (isFinal || !entry.IsAbsent()) {
+			} else if !exists[index] && (!entry.IsAbsent() || isReturning || lacksEpoch || resend.IsFinal) {
 				command.Lost = append(command.Lost, entry.ID)
 			}
 		}
@@ -126,18 +133,4 @@ func (s *Store) ListOmittedParts(ctx context.Context) (omittedParts []*catalog.P
 		}
 	}
 	return omittedParts, err
-}
-
-// finalizeAbsences must precede the storing of missingRows. It keeps the lost parts that can have them from returning,
-// unless the rows canBeNew.
-func (s *Store) finalizeAbsences(ctx context.Context, lost lostParts, missingRows []catalog.Selector, canBeNew bool) error {
-	if s.Catalog.State().GetClusterVersion() < model.Version060 {
-		return nil
-	}
-	lost.parts = slices.DeleteFunc(lost.parts, func(entry *catalog.Part) bool { return !canHaveRows(entry, missingRows) })
-	hasReturned, err := s.commitAbsences(ctx, lost, !canBeNew)
-	if err == nil && hasReturned {
-		return model.Errorf(model.CodeUnavailable, "an earlier attempt can be in an object that has just returned")
-	}
-	return err
 }

@@ -80,8 +80,6 @@ type RowQuery struct {
 	LastEpoch model.EpochNumber
 	// IsRestored selects the parts of restored backups, and also compares versionedColumns.
 	IsRestored bool
-	// CanBeNew means that nothing proves an earlier attempt of the rows, so that they make no catalog.Absence final.
-	CanBeNew bool
 	// AcceptsPartialGroups also returns the rows of a group that is not stored whole. See rowGroup.
 	AcceptsPartialGroups bool
 	// ChecksOnlyDamage returns all rows unless a part that can have them is known to be damaged or lost. A row that
@@ -89,6 +87,8 @@ type RowQuery struct {
 	ChecksOnlyDamage bool
 	// AddUnverifiedRows, if set, gets the number of returned rows whose stored row can also be that of another series.
 	AddUnverifiedRows func(rowCount int)
+
+	returnedPart *catalog.Part // Set by FindResentRows. It selects the parts from its catalog.Absence.ResendEpoch on.
 }
 
 // rowSearch is the state of FindStoredRows.
@@ -308,7 +308,8 @@ func (r *rowSearch) hasTimeIn(times model.TimeRange) bool {
 
 func (r *rowSearch) selectsPart(entry *catalog.Part) bool {
 	return r.selector.Matches(entry) && r.hasTimeIn(entry.Times) && (!r.IsRestored || canBeRestored(entry)) &&
-		(r.LastEpoch == 0 || entry.CanHaveRowsThrough(r.LastEpoch))
+		(r.LastEpoch == 0 || entry.CanHaveRowsThrough(r.LastEpoch)) &&
+		(r.returnedPart == nil || canHaveResentRows(entry, r.returnedPart))
 }
 
 // canHaveService reports whether a stored service equals that of one of the searched rows, apart from masks.

@@ -77,7 +77,14 @@ func (s *Store) checkMissingRows(ctx context.Context, search *rowSearch, storedR
 		}
 	}
 	for _, lost := range search.losses {
-		if err := s.finalizeAbsences(ctx, lost, missingRows, search.CanBeNew); err != nil {
+		lost.parts = slices.DeleteFunc(lost.parts, func(entry *catalog.Part) bool { return !canHaveRows(entry, missingRows) })
+		var err error
+		if search.returnedPart != nil {
+			err = s.recordReturningRows(ctx, lost, search.returnedPart)
+		} else {
+			err = s.recordResend(ctx, lost, false)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -87,12 +94,7 @@ func (s *Store) checkMissingRows(ctx context.Context, search *rowSearch, storedR
 // listMissingRows returns a selector for each row that the ascending storedRows lacks.
 func (r *rowSearch) listMissingRows(storedRows []uint32) (selectors []catalog.Selector) {
 	selector := r.selector
-	for row, services := range mapOrigins(r.rows, func(origin []byte) []string {
-		if service := block.GetOriginService(origin); !hasMask(service) {
-			return []string{string(service)}
-		}
-		return nil
-	}) {
+	for row, services := range mapOrigins(r.rows, selectUnmaskedService) {
 		if _, isStored := slices.BinarySearch(storedRows, uint32(row)); !isStored {
 			rowTime := r.rows.GetTimes()[row]
 			selector.Services, selector.Times = services, model.TimeRange{Start: rowTime, End: rowTime + 1}
@@ -100,6 +102,14 @@ func (r *rowSearch) listMissingRows(storedRows []uint32) (selectors []catalog.Se
 		}
 	}
 	return selectors
+}
+
+// selectUnmaskedService returns the catalog.Selector.Services for the rows of origin.
+func selectUnmaskedService(origin []byte) []string {
+	if service := block.GetOriginService(origin); !hasMask(service) {
+		return []string{string(service)}
+	}
+	return nil
 }
 
 func canHaveRows(entry *catalog.Part, rows []catalog.Selector) bool {

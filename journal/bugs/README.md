@@ -4,7 +4,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Open
 
-- [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
@@ -80,6 +79,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A restore could select the backup of an abandoned attempt at a new cluster](abandoned-attempt-is-restored.md)
 - [Abandoned backups lost their objects, or were not recognized](abandoned-backup-cases.md)
+- [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
 - [A request got 200 although some of it was ignored](acknowledged-request-partly-ignored.md)
 - [Lost nodes acknowledged batches after the stated gap](acknowledgements-after-a-recovery.md)
 - [Nodes never found the catalog through a seed without it](address-change-with-non-catalog-seed.md)

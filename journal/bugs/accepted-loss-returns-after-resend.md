@@ -1,6 +1,6 @@
 # An accepted loss failed reads, and its return doubled resent rows
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester (`accepted_loss_returns_after_resend`, `lost_cold_parts_fail_reads`).
 
@@ -10,20 +10,24 @@ and even without that in the rollups and in cached reads.
 **Cause.** Only each node's memory knew of the loss, and the part stayed in every plan.
 
 **Fix.** The catalog gives such a part an `Absence`: later epochs omit it and state its times as a loss. The planner looks for lost and returned objects when the key is created or deleted,
-and at a low rate afterwards. Before a proven resend stores a row that the part can have, it makes the absence final. Otherwise the absence ends when the object returns.
-Rollups rebuild the times of each such change, as after an erasure. The status still lists the object as damaged.
+and at a low rate afterwards. Rollups rebuild the times of each such change, as after an erasure. The status still lists the object as damaged.
 
-**Still open.** A resend without proof (its batch index is lost, or it has a new identity after a restore) looks like a new batch, so its rows double when the object returns.
-An independent model tester showed that after a restore, with records without a time (`untimed_resend_doubles_after_return`: 1,200 of 600 rows).
+A search that misses a row which the part can have first gives it a `ResendEpoch`, whether or not the batch is a proven resend. Such a part returns in three steps: the catalog refuses further resends,
+the shards flush the earlier ones, and the planner rewrites the part without the rows that parts from that epoch on have. Small parts are not merged across that epoch, so an equal line from before the loss is kept.
+If the resend is itself lost, its part is later compared with the first.
 
-**Failed attempt.** Such batches also made the absence final. One new record then [hid a whole intact part](new-record-hides-returned-part.md), which is worse than doubled rows.
-An exact fix must compare the returned part with the rows that were stored since, and rewrite it without those. That was not tried.
+A record without a time is stored at another time by its resend, so no comparison finds it (`untimed_resend_doubles_after_return`: 1,200 of 600 rows). Only such a batch makes an absence final.
+If its index is lost too, it cannot be told from a new batch, so that applies to the lost parts of its service at any time.
+
+**Failed attempts.** Making the absence final for every possible resend let one new record [hide a whole intact part](new-record-hides-returned-part.md). Doing so only for proven ones doubled the others.
 
 **Rejected.** Deleting the part. The key stays in the bucket, so any later 404 for `retry_timeout` would delete an object, and 0.5.0 documents that objects can return.
 A `RecoverCommand` would also end the pins of all tenants.
 
 **Cost.** A catalog command and two flags of cluster version 6. The planner lists one key every 5 s, and looks up two objects a second while that exists or a part is absent. A manifest file with a lost part
-returns to the catalog. The gap stays after a return. One resent row keeps all other rows of its part omitted until the operator accepts duplicates.
+returns to the catalog. The gap stays after a return. A return after a resend reads the part, flushes all shards, and refuses resends of its times meanwhile.
+A new record that equals a lost one in its source, time and values counts as its resend. One new record without a time can keep the lost parts of its service omitted until the operator accepts duplicates.
 
-**Test.** `TestAcceptedLossIsAGapUntilItsObjectReturns`, `TestRowsOfAnAcceptedLossDoNotReturn`, `TestResendFindsTheRowsOfAnObjectThatHasJustReturned` and `TestAbsenceChangesNoSealedEpoch`. The first three
-failed without the command. `TestReturnedObjectDoublesNoRowOfAnUnprovenResend` is the expected failure.
+**Test.** `TestPartReturnsWithoutItsResentRows`, `TestEqualRowFromBeforeALossIsNoResend`, `TestPartsOfTwoLossesReturnInAnyOrder`, `TestPartOfAManifestFileReturnsWithoutItsResentRows`,
+`TestReturningPartAwaitsEarlierResendsAndRefusesLaterOnes`, `TestFlushOfResendsAwaitsARunningSearch` and `TestOnlyAResendWithoutTimesFinalizesAbsences` each failed without their part of the fix.
+`TestAcceptedLossIsAGapUntilItsObjectReturns` and `TestAbsenceChangesNoSealedEpoch` cover the absence itself.

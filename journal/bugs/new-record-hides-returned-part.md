@@ -9,9 +9,9 @@ The status named no problem, and no command brought the part back.
 
 **Cause.** Each search that missed a row made the absence final, also for a batch that merely could be a resend. Nothing looked up the object of a final absence again.
 
-**Fix.** Only a batch whose key an index has, or whose number its stream has passed, makes an absence final. The planner also looks up the objects of final absences, and reports
+**Fix.** A part [returns without its resent rows](accepted-loss-returns-after-resend.md), and only records without a time make an absence final. The planner also looks up the objects of final absences, and reports
 those that exist as `object_omitted`. The key `accept-duplicate-records` returns them.
 
-**Cost.** The rows of an unproven resend [double again](accepted-loss-returns-after-resend.md) when their object returns, as in 0.5.0. The planner lists one more key every 5 s while an object is omitted.
+**Cost.** The planner lists one more key every 5 s while an object is omitted.
 
-**Test.** `TestPartReturnsAfterANewRowOfItsTime`, `TestBatchCanBeNewOnlyWithoutProofOfAnEarlierAttempt` and `TestOmittedObjectIsReportedUntilDuplicatesAreAccepted`. Each failed without its part of the fix.
+**Test.** `TestPartReturnsWithoutItsResentRows` has a new row. `TestOmittedObjectIsReportedUntilDuplicatesAreAccepted` failed without the report.

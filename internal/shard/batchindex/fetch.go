@@ -69,7 +69,7 @@ func isAbandoned(entry *catalog.Part) bool { return len(entry.Locations) == 0 }
 
 // skipLostFile fails unless search can do without a lost file.
 func (b *Index) skipLostFile(ctx context.Context, entry *catalog.Part, search *Search) error {
-	search.LostEpoch = max(search.LostEpoch, entry.BeginEpoch)
+	search.LostEpoch, search.HasLostObject = max(search.LostEpoch, entry.BeginEpoch), search.HasLostObject || !isAbandoned(entry)
 	if search.CanCountRows || isAbandoned(entry) {
 		return nil
 	}

@@ -137,6 +137,8 @@ type Search struct {
 	KeyFileEndTime int64 // The latest end of the time ranges of those files.
 	// LostEpoch is the KeyEpoch that a lost file would give if it had the key, or zero without such a file.
 	LostEpoch model.EpochNumber
+	// HasLostObject means that such a file is an object, whose rows can return with it.
+	HasLostObject bool
 	// CanCountRows means that the caller can look for the rows of its batch instead of waiting for a lost object.
 	CanCountRows bool
 }
@@ -145,6 +147,7 @@ type Search struct {
 func (s *Search) Combine(other *Search) {
 	s.Sequence, s.KeyFileEndTime = max(s.Sequence, other.Sequence), max(s.KeyFileEndTime, other.KeyFileEndTime)
 	s.KeyEpoch, s.LostEpoch = max(s.KeyEpoch, other.KeyEpoch), max(s.LostEpoch, other.LostEpoch)
+	s.HasLostObject = s.HasLostObject || other.HasLostObject
 }
 
 // ContinueSearch advances search to version.

@@ -18,10 +18,10 @@ const (
 )
 
 // runAbsenceUpdates calls tier.Store.UpdateAbsences on the planner, and at once after the operator has created or deleted
-// the key that accepts a loss.
+// the key that accepts a loss. It then compares the returning parts with their resends.
 func (m *Mover) runAbsenceUpdates(ctx context.Context) {
 	var wasAccepted bool
-	var nextTime time.Time
+	var nextTime, retryTime time.Time // Of the next pass. The latter applies after a failure or a comparison.
 	m.repeat(ctx, acceptancePollFactor*m.options.PollInterval, "state the loss of objects", func(ctx context.Context) error {
 		state := m.Catalog.State()
 		if !m.hasBucket || !m.isPlanner() || state.GetClusterVersion() < model.Version060 {
@@ -34,21 +34,30 @@ func (m *Mover) runAbsenceUpdates(ctx context.Context) {
 			return nil //nolint:nilerr // The probes report an outage of the bucket.
 		}
 		if isAccepted == wasAccepted && time.Now().Before(nextTime) {
-			return m.returnOmittedParts(ctx)
+			err = m.returnOmittedParts(ctx)
+		} else {
+			var objectCount int
+			objectCount, err = m.updateAbsences(ctx, isAccepted)
+			wasAccepted, nextTime = isAccepted, time.Now().Add(time.Duration(objectCount)*pausePerObject)
+			retryTime = time.Now().Add(time.Duration(objectCount) * pausePerObjectAfterFailure)
 		}
-		omittedParts, listError := m.store.ListOmittedParts(ctx)
-		if listError == nil {
-			m.omittedParts.Store(&omittedParts)
+		returningParts := m.listReturningParts()
+		if err = cmp.Or(err, m.compareReturnedParts(ctx, returningParts)); err != nil || len(returningParts) > 0 {
+			nextTime = retryTime
 		}
-		returnError := m.returnOmittedParts(ctx)
-		objectCount, err := m.store.UpdateAbsences(ctx, isAccepted)
-		pause := pausePerObject
-		if err = cmp.Or(err, listError, returnError); err != nil {
-			pause = pausePerObjectAfterFailure
-		}
-		wasAccepted, nextTime = isAccepted, time.Now().Add(time.Duration(objectCount)*pause)
 		return err
 	})
+}
+
+// updateAbsences is one pass over the objects.
+func (m *Mover) updateAbsences(ctx context.Context, isLossAccepted bool) (objectCount int, err error) {
+	omittedParts, listError := m.store.ListOmittedParts(ctx)
+	if listError == nil {
+		m.omittedParts.Store(&omittedParts)
+	}
+	returnError := m.returnOmittedParts(ctx)
+	objectCount, err = m.store.UpdateAbsences(ctx, isLossAccepted)
+	return objectCount, cmp.Or(err, listError, returnError)
 }
 
 // listOmittedParts returns those of m.omittedParts that are still live and have a final absence.
@@ -63,7 +72,7 @@ func (m *Mover) listOmittedParts() (parts []*catalog.Part) {
 	return parts
 }
 
-// returnOmittedParts ends their absences if the operator has created the object of bucket.AcceptDuplicatesKeyFormat.
+// returnOmittedParts begins their return if the operator has created the object of bucket.AcceptDuplicatesKeyFormat.
 func (m *Mover) returnOmittedParts(ctx context.Context) error {
 	command := catalog.AbsenceCommand{AcceptsDuplicates: true}
 	for _, entry := range m.listOmittedParts() {

@@ -2,16 +2,13 @@ package mover
 
 import (
 	"context"
-	"errors"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
-	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
@@ -51,67 +48,6 @@ func TestAcceptedLossIsAGapUntilItsObjectReturns(t *testing.T) {
 	}
 	restoreObject()
 	c.waitUntil("plans have the returned part", func() bool { return c.isObjectPlanned(lost) })
-}
-
-func TestRowsOfAnAcceptedLossDoNotReturn(t *testing.T) {
-	for name, isArchived := range map[string]bool{"in the catalog": false, "in a manifest file": true} {
-		t.Run(name, func(t *testing.T) {
-			c, pointTime := restorePoints(t, "lost", "intact")
-			lost, intact, store := c.listLiveParts()[0], c.listLiveParts()[1], c.nodes[0].store
-			if isArchived {
-				c.archiveListableParts(*lost, *intact)
-			}
-			restoreObject := c.acceptReversibleLoss(lost)
-			c.requireAbsence("lost", pointTime) // A resend now stores the point again.
-			restoreObject()
-			waittest.WaitForSuccess(t, waitTimeout, func() error {
-				_, err := store.UpdateAbsences(t.Context(), false)
-				return err
-			})
-			if c.isObjectPlanned(lost) || !c.isObjectPlanned(intact) {
-				t.Errorf("parts=%v, expected a plan with only the intact one", listPartIDs(c.listLiveParts()))
-			}
-			if count, err := c.countRestoredRows("intact", pointTime); err != nil || count != 1 {
-				t.Errorf("the intact part has row_count=%d error=%v, expected 1", count, err)
-			}
-		})
-	}
-}
-
-// returnObjectAfterSearch loses the object of a point, searches for the point of host in a batch that can be new, and
-// puts the object back. It reports whether plans then have the object.
-func returnObjectAfterSearch(t *testing.T, host string) (isPlanned bool) {
-	c, pointTime := restorePoints(t, "lost")
-	lost, store := c.listLiveParts()[0], c.nodes[0].store
-	restoreObject := c.acceptReversibleLoss(lost)
-	waittest.WaitForSuccess(t, waitTimeout, func() error {
-		rows, err := store.FindStoredRows(t.Context(), decodePoints(t, host, pointTime, 10),
-			tier.RowQuery{IsRestored: true, CanBeNew: true})
-		if len(rows) != 0 {
-			t.Errorf("stored_count=%d, expected 0", len(rows))
-		}
-		return err
-	})
-	restoreObject()
-	waittest.WaitForSuccess(t, waitTimeout, func() error {
-		_, err := store.UpdateAbsences(t.Context(), false)
-		return err
-	})
-	return c.isObjectPlanned(lost)
-}
-
-func TestPartReturnsAfterANewRowOfItsTime(t *testing.T) {
-	if !returnObjectAfterSearch(t, "new") {
-		t.Error("plans omit the part whose object has returned")
-	}
-}
-
-func TestReturnedObjectDoublesNoRowOfAnUnprovenResend(t *testing.T) {
-	var violation error
-	if returnObjectAfterSearch(t, "lost") {
-		violation = errors.New("plans have the returned point, which a resend has stored again")
-	}
-	knownbugtest.ExpectFailure(t, "accepted_loss_returns_after_resend", violation)
 }
 
 func TestOmittedObjectIsReportedUntilDuplicatesAreAccepted(t *testing.T) {

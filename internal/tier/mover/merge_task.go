@@ -46,6 +46,8 @@ type mergeTask struct {
 	ExpiredTenants []string `cbor:",omitempty"`
 	// DefersUploads commits hot and warm outputs without their objects, so that a slow bucket cannot sustain a backlog.
 	DefersUploads bool `cbor:",omitempty"`
+
+	omittedRows map[int][]bool // See part.MergeInput. It is set only in a local task with one input.
 }
 
 func (t *mergeTask) containsKey(tenant string, signal model.Signal, service string) bool {
@@ -63,7 +65,7 @@ func (t *mergeTask) mergeRows(
 		entry := t.Inputs[index]
 		inputs[index] = part.MergeInput{
 			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(t.Horizon),
-			CommitEpochs: t.CommitEpochs[entry.ID],
+			CommitEpochs: t.CommitEpochs[entry.ID], OmittedRows: t.omittedRows,
 		}
 		for _, info := range reader.ListBlocks() {
 			shortestAges[t.Policy.getShortestAge(info.Tenant)] = true

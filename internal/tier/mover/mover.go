@@ -56,6 +56,8 @@ type Options struct {
 	BackupInterval time.Duration
 	// IsObjectRetained, if set, postpones the deletion of an object. It is called only after a successful WriteBackup.
 	IsObjectRetained func(model.CopyID) bool
+	// FlushResends returns once each batch whose search for stored rows began before the call has failed or is in a part.
+	FlushResends func(context.Context) error
 	// GetRollupLag, if set, returns how far this node's rollups are behind the newest epoch.
 	GetRollupLag func() time.Duration
 	// GetTime returns the wall time for tier ages. Default time.Now.

@@ -1,0 +1,180 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/waittest"
+)
+
+// lossScenario has log lines of one cold time. Each letter of a string is one line.
+type lossScenario struct {
+	*testCluster
+	lineTime int64
+}
+
+func newLossScenario(t *testing.T, options Options) lossScenario {
+	c := newTestCluster(t, options, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c.simulator.SetFaults(objsim.Faults{})
+	return lossScenario{c, c.buildBlock("a", 30*day, 1).GetTimes()[0]}
+}
+
+func (s lossScenario) buildLines(letters string) *block.Block {
+	var rows []blocktest.Row
+	for _, letter := range letters {
+		rows = append(rows, blocktest.Row{"time": s.lineTime, "service": "a", "attr.line": string(letter)})
+	}
+	return blocktest.Build("a", model.Logs, rows...)
+}
+
+// storeLines returns the cold part with the highest ID.
+func (s lossScenario) storeLines(letters string) *catalog.Part {
+	s.flush(0, s.buildLines(letters))
+	s.compact()
+	return s.listLiveParts()[len(s.listLiveParts())-1]
+}
+
+// preventMerge returns entry.
+func (s lossScenario) preventMerge(entry *catalog.Part) *catalog.Part {
+	defer s.suspendPlanner()()
+	entry.Level = catalog.FinalLevel
+	return entry
+}
+
+func (s lossScenario) loseObject(entry *catalog.Part) (restoreObject func()) {
+	restoreObject = s.acceptReversibleLoss(entry)
+	s.waitUntil("plans omit the lost part", func() bool { return !s.isObjectPlanned(entry) })
+	return restoreObject
+}
+
+func (s lossScenario) searchLines(letters string) error {
+	_, err := s.nodes[1].store.FindStoredRows(s.t.Context(), s.buildLines(letters), tier.RowQuery{})
+	return err
+}
+
+func (s lossScenario) resendLines(letters string) *catalog.Part {
+	waittest.WaitForSuccess(s.t, waitTimeout, func() error { return s.searchLines(letters) })
+	return s.storeLines(letters)
+}
+
+// waitForLines waits until absentCount parts are absent, and then expects the lines of letters.
+func (s lossScenario) waitForLines(absentCount int, letters string) {
+	s.t.Helper()
+	s.waitUntil("the parts have returned", func() bool {
+		return len(s.state.ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.IsAbsent() })) == absentCount
+	})
+	s.advanceTime(0)
+	s.verifyRows(s.nodes[0], s.state.GetNewestEpoch(), blocktest.FormatRows(s.buildLines(letters)))
+}
+
+func TestPartReturnsWithoutItsResentRows(t *testing.T) {
+	for name, testCase := range map[string]struct{ lost, resent, expected string }{
+		"some rows":           {"abcd", "bc", "abcd"},
+		"all rows":            {"ab", "ab", "ab"},
+		"a new row":           {"ab", "x", "abx"},
+		"one of two equal":    {"aab", "a", "aab"},
+		"resent and new rows": {"ab", "bx", "abx"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t, Options{})
+			lost := s.storeLines(testCase.lost)
+			restoreObject := s.loseObject(lost)
+			s.resendLines(testCase.resent)
+			pinned := s.pin(day)
+			restoreObject()
+			s.waitForLines(0, testCase.expected)
+			s.verifyRows(s.nodes[0], pinned, blocktest.FormatRows(s.buildLines(testCase.resent)))
+			if isKept := s.isObjectPlanned(lost); isKept != (name == "a new row") {
+				t.Errorf("is_object_kept=%t, expected a rewrite only for resent rows", isKept)
+			}
+		})
+	}
+}
+
+func TestEqualRowFromBeforeALossIsNoResend(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	lost := s.preventMerge(s.storeLines("ab"))
+	s.storeLines("a")
+	restoreObject := s.loseObject(lost)
+	s.resendLines("b") // A compaction must not merge it with the earlier line.
+	restoreObject()
+	s.waitForLines(0, "aab")
+}
+
+func TestPartsOfTwoLossesReturnInAnyOrder(t *testing.T) {
+	for _, firstIndex := range []int{0, 1} {
+		t.Run(fmt.Sprint(firstIndex), func(t *testing.T) {
+			s := newLossScenario(t, Options{})
+			restoreOriginal := s.loseObject(s.storeLines("ab"))
+			restoreFunctions := []func(){restoreOriginal, s.loseObject(s.resendLines("bx"))}
+			restoreFunctions[firstIndex]()
+			s.waitForLines(1, []string{"ab", "bx"}[firstIndex])
+			restoreFunctions[1-firstIndex]()
+			s.waitForLines(0, "abx")
+		})
+	}
+}
+
+func TestPartOfAManifestFileReturnsWithoutItsResentRows(t *testing.T) {
+	for name, isFileLost := range map[string]bool{"lost part": false, "lost file": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t, Options{})
+			lost := s.storeLines("ab")
+			if s.archiveListableParts(*lost); isFileLost {
+				lost = s.listLiveParts()[0]
+			}
+			restoreObject := s.acceptReversibleLoss(lost)
+			s.resendLines("b")
+			restoreObject()
+			s.waitForLines(0, "ab")
+		})
+	}
+}
+
+func TestReturningPartAwaitsEarlierResendsAndRefusesLaterOnes(t *testing.T) {
+	var isFlushed atomic.Bool
+	s := newLossScenario(t, Options{FlushResends: func(context.Context) error {
+		if !isFlushed.Load() {
+			return errors.New("a resend is in flight")
+		}
+		return nil
+	}})
+	lost := s.storeLines("abc")
+	restoreObject := s.loseObject(lost)
+	requireSuccess(t, s.searchLines("b"))
+	restoreObject()
+	s.waitUntil("the part is returning", func() bool { return s.state.GetPart(lost.ID).Absence.ReturnIndex != 0 })
+	if err := s.searchLines("c"); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("error=%v, expected code=%s", err, model.CodeUnavailable)
+	}
+	s.storeLines("b")
+	isFlushed.Store(true)
+	s.waitForLines(0, "abc")
+}
+
+func TestUntimedResendOmitsOnlyThePartsThatCanHaveIt(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	lost := s.storeLines("a")
+	s.loseObject(lost)
+	otherService := blocktest.Build("a", model.Logs, blocktest.Row{"time": s.lineTime, "service": "other"})
+	laterTimes := model.TimeRange{Start: s.lineTime + 1, End: model.AllTime.End}
+	var results []bool
+	for index, rows := range []*block.Block{otherService, s.buildLines("a"), s.buildLines("a")} {
+		times := []model.TimeRange{model.AllTime, laterTimes, model.AllTime}[index]
+		requireSuccess(t, s.nodes[1].store.FinalizeAbsences(t.Context(), rows, times, 0))
+		results = append(results, s.state.GetPart(lost.ID).Absence.IsFinal)
+	}
+	if expected := []bool{false, false, true}; !slices.Equal(results, expected) {
+		t.Errorf("is_final=%v, expected %v", results, expected)
+	}
+}

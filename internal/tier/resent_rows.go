@@ -1,0 +1,133 @@
+package tier
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
+)
+
+// A batch that can be a resend stores the rows that only a lost part can have. That part then returns in three steps:
+//  1. It gets a catalog.Absence.ReturnIndex, from which such batches are refused.
+//  2. The shards flush the batches that have passed earlier.
+//  3. It returns without the rows that FindResentRows finds in later parts.
+
+// recordResend must precede the storing of rows that lost can have. It fails if one of those parts is returning.
+func (s *Store) recordResend(ctx context.Context, lost lostParts, isFinal bool) error {
+	state := s.Catalog.State()
+	if len(lost.parts) == 0 || state.GetClusterVersion() < model.Version060 {
+		return nil
+	}
+	if err := s.Catalog.Sync(ctx); err != nil {
+		return err
+	}
+	for index := 0; index < len(lost.parts) && lost.unarchive == nil; index++ {
+		searched, current := lost.parts[index], state.GetPart(lost.parts[index].ID)
+		if current == nil || !current.IsLive() || current.Absence.ReturnIndex != 0 || searched.IsAbsent() && !current.IsAbsent() {
+			return newReturningObjectError()
+		}
+		lost.parts[index] = current
+	}
+	resend := catalog.AbsenceCommand{ResendEpoch: state.GetNewestEpoch().Number + 1, IsFinal: isFinal}
+	hasReturned, err := s.commitAbsences(ctx, lost, resend)
+	if err == nil && hasReturned {
+		return newReturningObjectError()
+	}
+	return err
+}
+
+func newReturningObjectError() error {
+	return model.Errorf(model.CodeUnavailable, "an earlier attempt can be in an object that has just returned")
+}
+
+// FinalizeAbsences must precede the storing of rows that an attempt through lastEpoch can have stored at other times,
+// within times. It keeps the lost parts that can have that attempt from returning.
+func (s *Store) FinalizeAbsences(ctx context.Context, rows *block.Block, times model.TimeRange, lastEpoch model.EpochNumber) error {
+	selector := catalog.Selector{Tenant: rows.Tenant, Signals: []model.Signal{rows.Signal}, Times: times}
+	parts := s.Catalog.State().ListLiveParts(selector)
+	var selectors []catalog.Selector
+	origins := &rows.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary
+	for code := range uint32(origins.Len()) {
+		selector.Services = selectUnmaskedService(origins.Get(code))
+		selectors = append(selectors, selector)
+	}
+	parts = slices.DeleteFunc(parts, func(entry *catalog.Part) bool {
+		return !s.Bucket.IsKnownLost(entry) || lastEpoch != 0 && !entry.CanHaveRowsThrough(lastEpoch) ||
+			!canHaveRows(entry, selectors)
+	})
+	return s.recordResend(ctx, lostParts{parts: parts}, true)
+}
+
+// recordReturningRows makes the later returns of lost, which can have resends of returnedPart, compare with its rows.
+func (s *Store) recordReturningRows(ctx context.Context, lost lostParts, returnedPart *catalog.Part) error {
+	command := catalog.AbsenceCommand{ResendEpoch: max(returnedPart.AllRowsEpoch, 1), Unarchive: lost.unarchive}
+	for _, entry := range lost.parts {
+		if entry.Absence.ResendEpoch == 0 || entry.Absence.ResendEpoch > command.ResendEpoch {
+			command.Lost = append(command.Lost, entry.ID)
+		}
+	}
+	if len(command.Lost) == 0 {
+		return nil
+	}
+	return s.Catalog.UpdateAbsences(ctx, command)
+}
+
+// UnarchiveAbsentParts replaces an absent manifest file by its entries, which then return one by one.
+func (s *Store) UnarchiveAbsentParts(ctx context.Context, manifest *catalog.Part) error {
+	listedParts, err := s.ListManifestParts(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	command := catalog.AbsenceCommand{Unarchive: newUnarchiveCommand(manifest, s.adoptListedParts(manifest, listedParts))}
+	for _, entry := range listedParts {
+		command.Lost = append(command.Lost, entry.ID)
+	}
+	return s.Catalog.UpdateAbsences(ctx, command)
+}
+
+// canHaveResentRows includes the parts whose epochs are unknown: manifest files, and those of adoptListedParts.
+func canHaveResentRows(entry, returnedPart *catalog.Part) bool {
+	return entry.ID != returnedPart.ID &&
+		(entry.Kind == catalog.Manifest || entry.AllRowsEpoch == 0 || entry.AllRowsEpoch >= returnedPart.Absence.ResendEpoch)
+}
+
+// FindResentRows returns the rows of an absent part that have an equal row in a part from its ResendEpoch on, as
+// part.MergeInput.OmittedRows, and their number.
+func (s *Store) FindResentRows(ctx context.Context, entry *catalog.Part) (isResent map[int][]bool, rowCount int64, _ error) {
+	reader, err := s.OpenMergeInput(ctx, entry, nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	isResent = map[int][]bool{}
+	for index, info := range reader.ListBlocks() {
+		resentRows, err := s.findResentRowsInBlock(ctx, entry, reader, index)
+		if err != nil {
+			return nil, 0, err
+		}
+		if rowCount += int64(len(resentRows)); len(resentRows) > 0 {
+			isResent[index] = make([]bool, info.RowCount)
+		}
+		for _, row := range resentRows {
+			isResent[index][row] = true
+		}
+	}
+	return isResent, rowCount, nil
+}
+
+func (s *Store) findResentRowsInBlock(
+	ctx context.Context, entry *catalog.Part, reader *part.Reader, blockIndex int,
+) (resentRows []uint32, err error) {
+	const maxSearchBytes = 64 << 20
+	err = admission.UseMemory(ctx, min(maxSearchBytes, 64*entry.SizeBytes), func(ctx context.Context) error {
+		rows, err := reader.ReadBlock(ctx, blockIndex, nil)
+		if err == nil { // A group has the rows of several batches, of which only some can have been resent.
+			resentRows, err = s.FindStoredRows(ctx, rows, RowQuery{AcceptsPartialGroups: true, returnedPart: entry})
+		}
+		return err
+	})
+	return resentRows, err
+}
