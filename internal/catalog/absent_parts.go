@@ -175,6 +175,14 @@ type absenceChange struct {
 	FirstEpoch, LastEpoch model.EpochNumber
 }
 
+// GetLastAbsenceEpoch returns the last epoch with which an absence has begun or ended, or zero.
+func (s *State) GetLastAbsenceEpoch() (epoch model.EpochNumber) {
+	for _, change := range s.getScalars().AbsenceChanges {
+		epoch = max(epoch, change.LastEpoch)
+	}
+	return epoch
+}
+
 func (c *contents) recordAbsenceChange(part *Part) {
 	changes, epoch := slices.Clone(c.AbsenceChanges), c.getNextEpochNumber()
 	for _, segment := range part.Segments {

@@ -308,7 +308,9 @@ func (a *attempt) readAnswers(ctx context.Context, version batchindex.Version) e
 	}
 	for _, query := range a.unanswered {
 		search := a.searches[query]
-		search.CanCountRows = a.batch.canCountRows(query.Times)
+		if search.CanCountRows = a.batch.canCountRows(); !search.CanCountRows {
+			search.Rows = a.batch.selectEarlierRows()
+		}
 		if err := a.manager.batchIndex.ContinueSearch(ctx, a.shard, version, query, &search); err != nil {
 			return err
 		}

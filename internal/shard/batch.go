@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/progress"
@@ -210,9 +211,19 @@ func (b *Batch) getRowTimes() model.TimeRange {
 	return b.GetTimes()
 }
 
-// canCountRows reports whether the stored rows can replace the answer of the index files that times selects.
-func (b *Batch) canCountRows(times model.TimeRange) bool {
-	return times.Start != batchindex.Untimed && (b.records.NewestSentTime > batchindex.Untimed || !b.hasUntimedRow())
+// canCountRows reports whether b can do without a lost index file: the stored rows identify it, or it has no identity.
+func (b *Batch) canCountRows() bool {
+	return b.records.NewestSentTime > batchindex.Untimed || !b.hasUntimedRow() || b.entry.contentKey == batchindex.Key{}
+}
+
+// selectEarlierRows returns the rows that an attempt of b can have stored at any time.
+func (b *Batch) selectEarlierRows() catalog.Selector {
+	stream := &b.entry.header.Stream
+	selector := catalog.Selector{Tenant: stream.Tenant, Signals: []model.Signal{stream.Signal}, Times: model.AllTime}
+	if b.oversized == nil {
+		selector.Services = b.records.Services
+	}
+	return selector
 }
 
 // Discard releases the memory of a batch that is not appended.

@@ -87,8 +87,10 @@ func TestNewReplicaReadsTheBatchIndexFromAnother(t *testing.T) {
 	}
 }
 
-func (n *fakeNode) IsLost(context.Context, *catalog.Part) bool         { return false }
-func (n *fakeNode) IsLostWithRows(context.Context, *catalog.Part) bool { return false }
+func (n *fakeNode) IsLost(context.Context, *catalog.Part) bool { return false }
+func (n *fakeNode) IsLostWithRows(context.Context, *catalog.Part, catalog.Selector) bool {
+	return false
+}
 
 func (n *fakeNode) FindStoredRows(_ context.Context, rows *block.Block, _ tier.RowQuery) ([]uint32, error) {
 	return listRowIndexes(rows.RowCount), nil
@@ -108,7 +110,9 @@ type storeWithLoss struct {
 
 func (s storeWithLoss) IsLost(context.Context, *catalog.Part) bool { return true }
 
-func (s storeWithLoss) IsLostWithRows(context.Context, *catalog.Part) bool { return s.isLost }
+func (s storeWithLoss) IsLostWithRows(context.Context, *catalog.Part, catalog.Selector) bool {
+	return s.isLost
+}
 
 func TestBatchIndexIsSkippedOnlyIfLostWithItsRows(t *testing.T) {
 	cluster := newTestCluster(t)

@@ -16,6 +16,14 @@ func (c *fakeCluster) spillStreams(t *testing.T) {
 	}
 }
 
+func TestNewUntimedBatchIsStoredBesideALostIndex(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.mustSend(t, newUntimedTestBatch("first"))
+	cluster.loseUntimedIndexes(t, false)
+	_, err := cluster.send(t, newUntimedTestBatch("new"))
+	knownbugtest.ExpectFailure(t, "lost_index_refuses_untimed_batches", err)
+}
+
 func TestFirstHeaderlessBatchTakesNoNumberOfAnUpgradedStream(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.mustSend(t, newTestBatch(Metadata{Sequence: 1}, "first", 0))

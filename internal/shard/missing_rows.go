@@ -65,8 +65,8 @@ func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
 	if contentKey == (batchindex.Key{}) || outcome.err != nil && !isConflict {
 		return doubt
 	}
-	// Its stream takes the batch for the next, but a recovery can have set the stream back.
-	isRepeatable := outcome == decision{} && a.header.Sequence != 0 && a.canPrecedeRecoveryLocked()
+	// Its stream takes the batch for the next, but a recovery or a lost index file can have set the stream back.
+	isRepeatable := outcome == decision{} && a.header.Sequence != 0 && (a.canPrecedeRecoveryLocked() || a.canPrecedeLostSpillLocked())
 	if isRepeatable {
 		if a.findContentLocked(contentKey); len(a.unanswered) > 0 {
 			return doubt
@@ -118,6 +118,17 @@ func (a *attempt) findDoubtLocked(outcome decision) rowDoubt {
 		doubt.attempts = append(slices.Clip(doubt.attempts), earlier)
 	}
 	return doubt
+}
+
+// canPrecedeLostSpillLocked reports whether a lost object can have had a sequence of the stream that includes the batch.
+// It can add an unanswered query.
+func (a *attempt) canPrecedeLostSpillLocked() bool {
+	if !a.batch.hasTimedRow() || !a.canBeSpilledLocked() {
+		return false
+	}
+	key := hashStreamKey(a.header.Stream)
+	a.findLocked(key, batchindex.GetInstant(batchindex.Untimed))
+	return a.combineSearches(key).HasLostObject
 }
 
 // combineSearches returns what all searches for key have found.

@@ -66,7 +66,7 @@ func newLookupRequest(batch *Batch, route Route) lookupRequest {
 	return lookupRequest{
 		Shard: route.Shard, Key: batch.hashContentKey(stream), IndexTime: batch.entry.header.IndexTime,
 		IsUntimed: batch.records.NewestSentTime <= batchindex.Untimed, Hash: route.Hash,
-		CanCountRows: batch.canCountRows(batchindex.GetInstant(batch.entry.header.IndexTime)), Tenant: stream.Tenant,
+		CanCountRows: batch.canCountRows(), Tenant: stream.Tenant,
 		HasUntimedRow: batch.hasUntimedRow(),
 	}
 }
@@ -247,7 +247,7 @@ func (r *replica) searchFiles(
 		if combined.Sequence != 0 || version == (batchindex.Version{}) || err != nil {
 			break
 		}
-		search := batchindex.Search{CanCountRows: request.CanCountRows && times.Start != batchindex.Untimed}
+		search := batchindex.Search{CanCountRows: request.CanCountRows, Rows: catalog.Selector{Tenant: request.Tenant, Times: model.AllTime}}
 		err = r.manager.batchIndex.ContinueSearch(ctx, r.shard, version, batchindex.Query{Key: key, Times: times}, &search)
 		combined.Combine(&search)
 	}

@@ -2,6 +2,7 @@ package tier
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -72,12 +73,17 @@ func (s *Store) IsLost(ctx context.Context, entry *catalog.Part) bool {
 	return err == nil && len(parts) == 0
 }
 
-// IsLostWithRows reports whether a batch index file is lost, and so is each part that can have rows of its batches. No
-// retry of those batches can then duplicate a row.
-func (s *Store) IsLostWithRows(ctx context.Context, index *catalog.Part) bool {
+// IsLostWithRows reports whether a batch index file is lost, and so is each part that can have selected rows of its
+// batches. No retry of those batches can then duplicate such a row. A selector without a tenant selects all rows.
+func (s *Store) IsLostWithRows(ctx context.Context, index *catalog.Part, rows catalog.Selector) bool {
 	if !s.IsLost(ctx, index) {
 		return false
 	}
-	parts, _, err := s.listSurvivingParts(ctx, index.CanIndex, s.ListManifestParts)
+	if slices.ContainsFunc(rows.Services, func(service string) bool { return hasMask([]byte(service)) }) {
+		rows.Services = nil
+	}
+	parts, _, err := s.listSurvivingParts(ctx, func(entry *catalog.Part) bool {
+		return index.CanIndex(entry) && (rows.Tenant == "" || canHaveRows(entry, []catalog.Selector{rows}))
+	}, s.ListManifestParts)
 	return err == nil && len(parts) == 0
 }

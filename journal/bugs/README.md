@@ -52,6 +52,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
+- [One lost batch index object refused every new stream](lost-index-refuses-new-streams.md)
 - [Lost nodes acknowledge batches after a recovery](lost-nodes-acknowledge-after-recovery.md)
 - [Numbered batches of changing hosts need a source](numbered-batches-of-changing-hosts-need-a-source.md)
 - [Each side of a partition admitted a tenant's whole rate](partition-multiplies-tenant-rate.md)
@@ -644,6 +645,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A returned machine retired the last copies of its replacement](returned-machine-retires-its-replacement.md)
 - [A returned machine ended the wait for a healthy voter](returned-node-ends-wait-for-voter.md)
 - [A returned machine took its name back during a pause](returned-node-takes-name-back.md)
+- [A node remembered the loss of an object that had returned](returned-object-stays-lost.md)
 - [A part that returned doubled resent rows](returned-part-doubles-resent-rows.md)
 - [The second end of a name made its former instance late](reused-name-makes-former-instance-late.md)
 - [Evicted rollups were rebuilt and evicted again](rollup-eviction-cycle.md)

@@ -19,6 +19,9 @@ const (
 	readIndexCopyMethod = "shard.read_index_copy"
 	indexHedgeDelay     = 250 * time.Millisecond
 	peerReadTimeout     = 5 * time.Second
+	// The searches of one lossCheckInterval share the lookup of a lost object.
+	lossCheckInterval                        = time.Second
+	lossCheckCacheBytes, lossCheckEntryBytes = 1 << 20, 128
 )
 
 var errIndexIsNeeded = errors.New("the file can still exist")
@@ -67,18 +70,38 @@ func (b *Index) fetchFile(ctx context.Context, entry *catalog.Part) ([]byte, err
 // isAbandoned reports whether the operator has given up the last copy of a file. Unlike an object, it cannot return.
 func isAbandoned(entry *catalog.Part) bool { return len(entry.Locations) == 0 }
 
+// isSubstitute reports whether file is what fetchFile returns for a lost entry.
+func isSubstitute(file indexFile, entry *catalog.Part) bool {
+	return int64(len(file)) != entry.SizeBytes
+}
+
+// lossCheck identifies a lookup. None outlasts the return of a part, whose rows a retry could otherwise double.
+type lossCheck struct {
+	file         model.PartID
+	startTime    int64
+	absenceEpoch model.EpochNumber
+}
+
+// isStillLost reports whether the substitute of entry is current.
+func (b *Index) isStillLost(ctx context.Context, entry *catalog.Part) bool {
+	if isAbandoned(entry) {
+		return true
+	}
+	key := lossCheck{entry.ID, time.Now().Truncate(lossCheckInterval).UnixNano(), b.catalog.State().GetLastAbsenceEpoch()}
+	isLost, err := b.lossChecks.GetOrCompute(ctx, key, func(ctx context.Context) (bool, int64, error) {
+		return b.store.IsLost(ctx, entry), lossCheckEntryBytes, nil
+	})
+	return isLost || err != nil
+}
+
 // skipLostFile fails unless search can do without a lost file.
 func (b *Index) skipLostFile(ctx context.Context, entry *catalog.Part, search *Search) error {
 	search.LostEpoch, search.HasLostObject = max(search.LostEpoch, entry.BeginEpoch), search.HasLostObject || !isAbandoned(entry)
-	if search.CanCountRows || isAbandoned(entry) {
+	if search.CanCountRows || isAbandoned(entry) || b.store.IsLostWithRows(ctx, entry, search.Rows) {
 		return nil
 	}
-	if _, isKnown := b.filesWithoutRows.Load(entry.ID); !isKnown && !b.store.IsLostWithRows(ctx, entry) {
-		return model.Errorf(model.CodeUnavailable, "batch index part=%d is lost, and some of its rows can still exist; "+
-			"restore its object", entry.ID)
-	}
-	b.filesWithoutRows.Store(entry.ID, struct{}{})
-	return nil
+	return model.Errorf(model.CodeUnavailable, "batch index part=%d is lost, and stored records can be an earlier attempt of "+
+		"this batch; restore its object, or send the records with timestamps or without an ID or a sequence", entry.ID)
 }
 
 // listPeers returns the other nodes that can have a copy of the files of shard.

@@ -40,7 +40,7 @@ type Store interface {
 	Abandon(ctx context.Context, locations []catalog.Location)
 	ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error)
 	IsLost(ctx context.Context, entry *catalog.Part) bool
-	IsLostWithRows(ctx context.Context, index *catalog.Part) bool
+	IsLostWithRows(ctx context.Context, index *catalog.Part, rows catalog.Selector) bool
 }
 
 // Options configures an Index.
@@ -59,8 +59,7 @@ type Index struct {
 	transport       *rpc.Transport
 	files           *cache.Cache[uint64, indexFile] // By checksum, which is known before the catalog assigns an ID.
 	mirrorDirectory string
-	// filesWithoutRows has the PartIDs for which Store.IsLostWithRows was true.
-	filesWithoutRows sync.Map
+	lossChecks      *cache.Cache[lossCheck, bool]
 }
 
 // New registers the RPC method by which other nodes read this one's copies.
@@ -68,6 +67,7 @@ func New(options Options) *Index {
 	b := &Index{
 		catalog: options.Catalog, store: options.Store, transport: options.Transport,
 		files: cache.New[uint64, indexFile](options.CacheBytes), mirrorDirectory: options.MirrorDirectory,
+		lossChecks: cache.New[lossCheck, bool](lossCheckCacheBytes),
 	}
 	rpc.Register(options.Transport, readIndexCopyMethod, b.handleReadCopy)
 	return b
@@ -141,6 +141,8 @@ type Search struct {
 	HasLostObject bool
 	// CanCountRows means that the caller can look for the rows of its batch instead of waiting for a lost object.
 	CanCountRows bool
+	// Rows has those of the batch. Without CanCountRows, the search fails while a lost object can have indexed such rows.
+	Rows catalog.Selector
 }
 
 // Combine adds the findings of another search for the same key.
@@ -170,12 +172,12 @@ func (b *Index) ContinueSearch(
 			search.Sequence, search.KeyEpoch = max(search.Sequence, sequence), max(search.KeyEpoch, entry.BeginEpoch)
 			search.KeyFileEndTime = max(search.KeyFileEndTime, entry.Times.End)
 		}
-		if int64(len(file)) != entry.SizeBytes {
+		if isSubstitute(file, entry) {
 			lostEntries = append(lostEntries, entry)
 		}
 	}
 	for _, entry := range b.listFiles(shard, query.Times) {
-		if file, isCached := b.files.Get(entry.Checksum); isCached {
+		if file, isCached := b.files.Get(entry.Checksum); isCached && !isSubstitute(file, entry) {
 			findKey(entry, file)
 		} else if !search.searchedFiles[entry.ID] {
 			uncachedEntries = append(uncachedEntries, entry)
@@ -212,6 +214,9 @@ func (b *Index) ContinueSearch(
 }
 
 func (b *Index) readFile(ctx context.Context, entry *catalog.Part) (indexFile, error) {
+	if file, isCached := b.files.Get(entry.Checksum); isCached && isSubstitute(file, entry) && !b.isStillLost(ctx, entry) {
+		b.files.Remove(entry.Checksum)
+	}
 	file, err := b.files.GetOrCompute(ctx, entry.Checksum, func(ctx context.Context) (indexFile, int64, error) {
 		data := b.readMirror(entry)
 		if data == nil {

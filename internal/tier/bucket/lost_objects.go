@@ -13,11 +13,13 @@ import (
 )
 
 // An object is lost if the operator has accepted missing objects, and the bucket has lacked it for the retry timeout.
-// It then stays lost until CheckObject finds it, and while its part is absent.
+// It then stays lost until a lookup finds it, and while its part is absent.
 
 const (
 	findLostObjectsMethod = "tier.find_lost_objects"
 	lookupConcurrency     = 16
+	// returnLookupTimeout bounds the delay that an outage of the bucket adds to a call for objects that are known to be lost.
+	returnLookupTimeout = 2 * time.Second
 )
 
 type lossRequest struct {
@@ -25,13 +27,21 @@ type lossRequest struct {
 	MaxWait time.Duration // The request fails if the retry timeout of a missing object ends later.
 }
 
-// IsKnownLost reports whether entry is absent, or RemoveLostParts has found its object lost.
+// IsKnownLost reports whether entry is absent, or the last RemoveLostParts with it has found its object lost.
 func (b *Bucket) IsKnownLost(entry *catalog.Part) bool {
 	if entry.IsAbsent() || entry.GetTier() != model.Cold {
 		return entry.IsAbsent()
 	}
-	_, isLost := b.lostObjects.Load(entry.Locations[0].Copy)
+	return b.isObjectLost(entry.Locations[0].Copy)
+}
+
+func (b *Bucket) isObjectLost(id model.CopyID) bool {
+	_, isLost := b.lostObjects.Load(id)
 	return isLost
+}
+
+func (b *Bucket) areObjectsLost(ids []model.CopyID) bool {
+	return !slices.ContainsFunc(ids, func(id model.CopyID) bool { return !b.isObjectLost(id) })
 }
 
 // CheckObject reports whether one lookup finds the object of a cold part with its size.
@@ -58,24 +68,37 @@ func (b *Bucket) RemoveLostParts(
 ) ([]*catalog.Part, error) {
 	var ids []model.CopyID
 	for _, entry := range parts {
-		if entry.GetTier() == model.Cold && !b.IsKnownLost(entry) {
+		if entry.GetTier() == model.Cold && !entry.IsAbsent() {
 			ids = append(ids, entry.Locations[0].Copy)
 		}
 	}
 	var err error
 	if len(ids) > 0 && b.Client != nil {
-		ids, err = b.findLostObjects(ctx, lossRequest{ids, maxWait})
+		_, err = b.findLostObjects(ctx, lossRequest{ids, maxWait})
 	} else if len(ids) > 0 {
-		ids, err = member.Relay[[]model.CopyID](ctx, b.Node, catalog.ReservationLifetime, findLostObjectsMethod,
-			lossRequest{ids, maxWait})
+		err = b.relayLossRequest(ctx, lossRequest{ids, maxWait})
 	}
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range ids {
-		b.lostObjects.Store(id, struct{}{})
-	}
 	return slices.DeleteFunc(slices.Clone(parts), b.IsKnownLost), nil
+}
+
+// relayLossRequest adopts the findings of a node with a bucket.
+func (b *Bucket) relayLossRequest(ctx context.Context, request lossRequest) error {
+	lostIDs, err := member.Relay[[]model.CopyID](ctx, b.Node, catalog.ReservationLifetime, findLostObjectsMethod, request)
+	if err != nil {
+		return err
+	}
+	slices.Sort(lostIDs)
+	for _, id := range request.Copies {
+		if _, isLost := slices.BinarySearch(lostIDs, id); isLost {
+			b.lostObjects.Store(id, struct{}{})
+		} else {
+			b.lostObjects.Delete(id)
+		}
+	}
+	return nil
 }
 
 // IsLossAccepted reports whether the operator has created the object of AcceptLossKeyFormat.
@@ -93,32 +116,49 @@ func (b *Bucket) findLostObjects(ctx context.Context, request lossRequest) (lost
 	if b.Client == nil {
 		return nil, ErrNoObjectStore
 	}
+	if b.forgetReturnedObjects(ctx, request.Copies); !b.areObjectsLost(request.Copies) {
+		if err := b.findNewLosses(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(request.Copies), func(id model.CopyID) bool { return !b.isObjectLost(id) }), nil
+}
+
+// forgetReturnedObjects looks up those of ids that are known to be lost. They stay so if the bucket does not answer.
+func (b *Bucket) forgetReturnedObjects(ctx context.Context, ids []model.CopyID) {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id model.CopyID) bool { return !b.isObjectLost(id) })
+	_ = admission.ForEach(ctx, len(ids), lookupConcurrency, func(ctx context.Context, index int) error {
+		ctx, cancel := context.WithTimeout(ctx, returnLookupTimeout)
+		defer cancel()
+		exists, err := b.Client.HasKeyPerURL(ctx, []string{GetObjectKey(ids[index])})
+		if err == nil && exists {
+			b.lostObjects.Delete(ids[index])
+		}
+		return err
+	})
+}
+
+func (b *Bucket) findNewLosses(ctx context.Context, request lossRequest) error {
 	ids := request.Copies
 	if isAccepted, err := b.IsLossAccepted(ctx); err != nil || !isAccepted {
-		return nil, err
+		return err
 	}
 	if err := b.ConfirmLocation(ctx, true); err != nil {
-		return nil, err
+		return err
 	}
 	// The first pass starts the retry timeouts of all missing objects, and the second waits for them.
 	for _, mustWait := range []bool{false, true} {
 		err := admission.ForEach(ctx, len(ids), lookupConcurrency, func(ctx context.Context, index int) error {
-			if _, isLost := b.lostObjects.Load(ids[index]); isLost {
-				return nil
-			}
-			if _, isMissing := b.missingObjects.Load(ids[index]); isMissing != mustWait {
+			if _, isMissing := b.missingObjects.Load(ids[index]); isMissing != mustWait || b.isObjectLost(ids[index]) {
 				return nil
 			}
 			return b.lookUpObject(ctx, ids[index], request.MaxWait)
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return slices.DeleteFunc(ids, func(id model.CopyID) bool {
-		_, isLost := b.lostObjects.Load(id)
-		return !isLost
-	}), nil
+	return nil
 }
 
 // lookUpObject records an object as missing or, if it was before and still is after the retry timeout, as lost. Until

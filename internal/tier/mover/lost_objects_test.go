@@ -56,7 +56,7 @@ func TestBatchIndexIsLostOnlyWithAcceptanceAndAllItsRows(t *testing.T) {
 		node := c.addNode(nodeConfig{roles: catalog.RoleCatalog}) // A node remembers each loss.
 		node.stopMover()
 		store = node.store
-		if store.IsLostWithRows(t.Context(), index) {
+		if store.IsLostWithRows(t.Context(), index, catalog.Selector{}) {
 			t.Fatalf("the index counts as lost although %s", reason)
 		}
 	}
@@ -67,16 +67,42 @@ func TestBatchIndexIsLostOnlyWithAcceptanceAndAllItsRows(t *testing.T) {
 	setObject(store.Bucket.FormatClusterKey(bucket.AcceptLossKeyFormat), true)
 	c.advanceTime(0)
 	c.flush(0, c.buildBlock("a", 30*day, 10)) // A resent batch is no row of the index.
-	c.waitUntil("the index is lost", func() bool { return store.IsLostWithRows(t.Context(), index) })
+	c.waitUntil("the index is lost", func() bool { return store.IsLostWithRows(t.Context(), index, catalog.Selector{}) })
 
 	recentIndex := *index
 	recentIndex.Times.End = c.getTime().UnixNano()
 	requireKept("rows are on disks", &recentIndex)
 	setObject(rowsKey, true)
 	requireKept("rows are in the bucket", index)
+	for _, selector := range []catalog.Selector{{Tenant: "b"}, {Tenant: "a", Services: []string{"unknown"}}} {
+		selector.Times = model.AllTime
+		c.waitUntil("the rows of others keep no index", func() bool { return store.IsLostWithRows(t.Context(), index, selector) })
+	}
+	if store.IsLostWithRows(t.Context(), index, catalog.Selector{Tenant: "a", Times: model.AllTime}) {
+		t.Error("the index counts as lost although its tenant has rows")
+	}
 	setObject(rowsKey, false)
 	setObject(indexKey, true)
 	requireKept("its object exists", index)
+}
+
+func TestEachNodeForgetsALossOnceItsObjectReturns(t *testing.T) {
+	c, _ := restorePoints(t, "host")
+	entry := c.listLiveParts()[0]
+	restoreObject := c.acceptReversibleLoss(entry)
+	for _, node := range c.nodes {
+		c.waitUntil("the object is lost", func() bool { return node.store.IsLost(t.Context(), entry) })
+	}
+	c.setObject(c.nodes[0].bucket.FormatClusterKey(bucket.AcceptLossKeyFormat), false)
+	if !c.nodes[0].store.IsLost(t.Context(), entry) {
+		t.Error("the loss has ended with the deletion of its acceptance")
+	}
+	restoreObject()
+	for _, node := range c.nodes {
+		c.waitUntil("the object is not lost", func() bool {
+			return !node.store.IsLost(t.Context(), entry) && !node.bucket.IsKnownLost(entry)
+		})
+	}
 }
 
 func TestCompactionOmitsALostPart(t *testing.T) {
@@ -162,12 +188,12 @@ func TestStoredRowsAreCountedInAllSurvivingParts(t *testing.T) {
 	expectCount(14)
 	index := &catalog.Part{BeginEpoch: c.state.GetNewestEpoch().Number, Times: coldParts[1].Times,
 		Locations: coldParts[1].Locations}
-	if store.IsLostWithRows(t.Context(), index) {
+	if store.IsLostWithRows(t.Context(), index, catalog.Selector{}) {
 		t.Error("a surviving part in a manifest file does not keep the index")
 	}
 	c.acceptLoss(coldParts[0])
 	expectCount(12)
-	if !store.IsLostWithRows(t.Context(), index) {
+	if !store.IsLostWithRows(t.Context(), index, catalog.Selector{}) {
 		t.Error("a manifest file whose parts are lost keeps the index")
 	}
 }
