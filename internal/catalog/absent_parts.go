@@ -28,8 +28,9 @@ type Absence struct {
 	// ReturnIndex is the catalog index from which a part with a ResendEpoch awaits its comparison, or zero. No resend may
 	// store its rows meanwhile.
 	ReturnIndex uint64 `cbor:",omitempty"`
-	// IsFinal means that such rows can have other times, which no comparison finds. ReturnIndex needs AcceptsDuplicates.
-	IsFinal bool `cbor:",omitempty"`
+	// HasUntimedResend means that such rows can have other times, and IsFinal that some differ only in those. The part
+	// then gets a ReturnIndex only with AcceptsDuplicates, which clears both.
+	HasUntimedResend, IsFinal bool `cbor:",omitempty"`
 	// EarlierRanges are the previous absences that had a readable epoch when this one began. An update replaces the slice.
 	EarlierRanges []epochRange `cbor:",omitempty"`
 }
@@ -64,9 +65,9 @@ func (p *Part) IsAbsent() bool { return p.Absence.FirstEpoch != 0 && p.Absence.E
 // AbsenceCommand changes the Absence of live parts with rows from the next epoch on, and states the loss of those rows.
 type AbsenceCommand struct {
 	Lost []model.PartID `cbor:",omitempty"`
-	// ResendEpoch, unless it is zero, lowers that of Lost. IsFinal is of Lost too.
-	ResendEpoch model.EpochNumber `cbor:",omitempty"`
-	IsFinal     bool              `cbor:",omitempty"`
+	// ResendEpoch, unless it is zero, lowers that of Lost. The flags are of Lost too.
+	ResendEpoch               model.EpochNumber `cbor:",omitempty"`
+	HasUntimedResend, IsFinal bool              `cbor:",omitempty"`
 	// Unarchive, if set, lists the parts of Lost. Its parts first replace their manifest file.
 	Unarchive *ArchiveCommand `cbor:",omitempty"`
 	// Returned have their objects again. Those with Absence.IsFinal stay absent, unless AcceptsDuplicates is set.
@@ -106,6 +107,7 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 		if command.ResendEpoch != 0 {
 			part.Absence.ResendEpoch = min(cmp.Or(part.Absence.ResendEpoch, command.ResendEpoch), command.ResendEpoch)
 		}
+		part.Absence.HasUntimedResend = part.Absence.HasUntimedResend || command.HasUntimedResend
 		part.Absence.IsFinal, part.Absence.ReturnIndex = part.Absence.IsFinal || command.IsFinal, 0
 		c.parts.replace(&part)
 	}
@@ -122,6 +124,7 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 			c.endAbsence(*part)
 		case part.Absence.ReturnIndex == 0:
 			updatedPart := *part
+			updatedPart.Absence.HasUntimedResend = part.Absence.HasUntimedResend && !command.AcceptsDuplicates
 			updatedPart.Absence.ReturnIndex, updatedPart.Absence.IsFinal = c.Index, false
 			c.parts.replace(&updatedPart)
 		}

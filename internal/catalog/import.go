@@ -127,8 +127,9 @@ func (c *contents) importPart(part *Part) {
 		part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch}, false
 		part.Log.After, part.Log.Through = 0, 0
 		if part.IsAbsent() {
-			wasResent := part.Absence.ResendEpoch != 0
-			if part.Absence = (Absence{FirstEpoch: part.BeginEpoch, IsFinal: part.Absence.IsFinal}); wasResent {
+			previous := part.Absence
+			part.Absence = Absence{FirstEpoch: part.BeginEpoch, HasUntimedResend: previous.HasUntimedResend, IsFinal: previous.IsFinal}
+			if previous.ResendEpoch != 0 {
 				part.Absence.ResendEpoch = part.BeginEpoch
 			}
 		} else {

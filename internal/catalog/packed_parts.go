@@ -81,7 +81,7 @@ func appendPart(buffer []byte, part *Part) []byte {
 
 const hasCommitEpochsFlag, isMergedFlag, hasFirstCommitEpochFlag, hasShardCountFlag = 1, 2, 4, 8
 
-const hasAbsenceFlag, isFinalAbsenceFlag, hasEarlierAbsencesFlag = 16, 32, 64
+const hasAbsenceFlag, isFinalAbsenceFlag, hasEarlierAbsencesFlag, hasUntimedResendFlag = 16, 32, 64, 128
 
 func appendVisibility(buffer []byte, part *Part) []byte {
 	var flags uint64
@@ -98,11 +98,14 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 		flags |= hasShardCountFlag
 	}
 	if part.Absence.FirstEpoch != 0 || part.Absence.EndEpoch != 0 || part.Absence.IsFinal ||
-		part.Absence.ResendEpoch != 0 || part.Absence.ReturnIndex != 0 {
+		part.Absence.ResendEpoch != 0 || part.Absence.ReturnIndex != 0 || part.Absence.HasUntimedResend {
 		flags |= hasAbsenceFlag
 	}
 	if part.Absence.IsFinal {
 		flags |= isFinalAbsenceFlag
+	}
+	if part.Absence.HasUntimedResend {
+		flags |= hasUntimedResendFlag
 	}
 	if len(part.Absence.EarlierRanges) > 0 {
 		flags |= hasEarlierAbsencesFlag
@@ -143,7 +146,7 @@ func readVisibility(reader *wire.Reader, part *Part) {
 		part.Absence = Absence{
 			FirstEpoch: model.EpochNumber(reader.ReadUvarint()), EndEpoch: model.EpochNumber(reader.ReadUvarint()),
 			ResendEpoch: model.EpochNumber(reader.ReadUvarint()), ReturnIndex: reader.ReadUvarint(),
-			IsFinal: flags&isFinalAbsenceFlag != 0,
+			HasUntimedResend: flags&hasUntimedResendFlag != 0, IsFinal: flags&isFinalAbsenceFlag != 0,
 		}
 	}
 	if flags&hasEarlierAbsencesFlag != 0 {

@@ -96,7 +96,7 @@ func (n *fakeNode) FindStoredRows(_ context.Context, rows *block.Block, _ tier.R
 	return listRowIndexes(rows.RowCount), nil
 }
 
-func (n *fakeNode) FinalizeAbsences(context.Context, *block.Block, model.TimeRange, model.EpochNumber) error {
+func (n *fakeNode) RecordUntimedResend(context.Context, *block.Block, model.TimeRange, model.EpochNumber) error {
 	return nil
 }
 

@@ -44,7 +44,7 @@ type FileStore interface {
 	batchindex.Store
 	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
 	FindStoredRows(ctx context.Context, rows *block.Block, query tier.RowQuery) ([]uint32, error)
-	FinalizeAbsences(ctx context.Context, rows *block.Block, times model.TimeRange, lastEpoch model.EpochNumber) error
+	RecordUntimedResend(ctx context.Context, rows *block.Block, times model.TimeRange, lastEpoch model.EpochNumber) error
 	CanHaveRestoredRows(tenant string, signal model.Signal, times model.TimeRange) bool
 }
 

@@ -172,7 +172,7 @@ func (m *Manager) getAttemptPresence(batch *Batch, receiveTime firstReceiveTime)
 // canBeInLostIndex reports whether a surviving part can have rows of batch whose index file of lostEpoch is lost. One
 // row from a fast clock in that file must not make every current batch a possible retry.
 func (m *Manager) canBeInLostIndex(batch *Batch, lostEpoch model.EpochNumber, hasLostObject bool) bool {
-	if hasLostObject && batch.hasUntimedRow() { // See omitPartsOfUntimedRows.
+	if hasLostObject && batch.hasUntimedRow() { // See recordUntimedRows.
 		return true
 	}
 	if lostEpoch == 0 || !batch.hasTimedRow() {

@@ -57,9 +57,9 @@ func (a *attempt) untrackComparisonLocked() {
 	}
 }
 
-// omitPartsOfUntimedRows must precede the storing of the rows that c lacks. One without a time then gets another than in
-// its earlier attempt, so no comparison could remove it from a part that returns.
-func (m *Manager) omitPartsOfUntimedRows(ctx context.Context, c *rowComparison, batch *Batch) error {
+// recordUntimedRows must precede the storing of the rows that c lacks. One without a time then gets another than in
+// its earlier attempt, at which no search has looked for it.
+func (m *Manager) recordUntimedRows(ctx context.Context, c *rowComparison, batch *Batch) error {
 	var untimedRows []uint32
 	receiveTime := batch.entry.header.ReceiveTime
 	for row, rowTime := range batch.records.Records.Times {
@@ -73,7 +73,7 @@ func (m *Manager) omitPartsOfUntimedRows(ctx context.Context, c *rowComparison, 
 			continue
 		}
 		rows := batch.GetBlock().Take(untimedRows)
-		if err := m.options.Store.FinalizeAbsences(ctx, rows, earlier.receiveTime.getRange(), earlier.lastEpoch); err != nil {
+		if err := m.options.Store.RecordUntimedResend(ctx, rows, earlier.receiveTime.getRange(), earlier.lastEpoch); err != nil {
 			return err
 		}
 	}

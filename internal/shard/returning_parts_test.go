@@ -12,11 +12,11 @@ import (
 	"github.com/epochstore/epochstore/internal/tier"
 )
 
-// storeWithoutRows finds no rows, and records the calls of FinalizeAbsences.
+// storeWithoutRows finds no rows, and records the calls of RecordUntimedResend.
 type storeWithoutRows struct {
 	FileStore
-	beforeSearch   func()
-	finalizedTimes *[]model.TimeRange
+	beforeSearch  func()
+	recordedTimes *[]model.TimeRange
 }
 
 func (s storeWithoutRows) FindStoredRows(context.Context, *block.Block, tier.RowQuery) ([]uint32, error) {
@@ -24,33 +24,33 @@ func (s storeWithoutRows) FindStoredRows(context.Context, *block.Block, tier.Row
 	return nil, nil
 }
 
-func (s storeWithoutRows) FinalizeAbsences(_ context.Context, _ *block.Block, times model.TimeRange, _ model.EpochNumber) error {
-	*s.finalizedTimes = append(*s.finalizedTimes, times)
+func (s storeWithoutRows) RecordUntimedResend(_ context.Context, _ *block.Block, times model.TimeRange, _ model.EpochNumber) error {
+	*s.recordedTimes = append(*s.recordedTimes, times)
 	return nil
 }
 
-// loseBatch stores batch, and loses its rows with its index. The result has the later calls of FinalizeAbsences.
-func (c *fakeCluster) loseBatch(t *testing.T, batch testBatch, beforeSearch func()) (finalizedTimes *[]model.TimeRange) {
+// loseBatch stores batch, and loses its rows with its index. The result has the later calls of RecordUntimedResend.
+func (c *fakeCluster) loseBatch(t *testing.T, batch testBatch, beforeSearch func()) (recordedTimes *[]model.TimeRange) {
 	c.mustSend(t, batch)
 	c.flushAndRelease(t)
 	c.moveIndexesToBucket(t)
-	manager, finalizedTimes := c.leader.replica.manager, new([]model.TimeRange)
+	manager, recordedTimes := c.leader.replica.manager, new([]model.TimeRange)
 	manager.setIndexDirectory("")
 	manager.loseIndexObjects(true)
-	manager.options.Store = storeWithoutRows{manager.options.Store, beforeSearch, finalizedTimes}
-	return finalizedTimes
+	manager.options.Store = storeWithoutRows{manager.options.Store, beforeSearch, recordedTimes}
+	return recordedTimes
 }
 
-func TestOnlyAResendWithoutTimesFinalizesAbsences(t *testing.T) {
+func TestOnlyAResendWithoutTimesIsRecordedAsUntimed(t *testing.T) {
 	for isTimed, batch := range map[bool]testBatch{
 		true: newTestBatch(Metadata{BatchID: "a"}, "body", time.Second), false: newUntimedTestBatch("a"),
 	} {
 		cluster := newTestCluster(t)
-		finalizedTimes := cluster.loseBatch(t, batch, func() {})
+		recordedTimes := cluster.loseBatch(t, batch, func() {})
 		isDuplicate := cluster.mustSend(t, batch).IsDuplicate
-		hasFirstTime := slices.ContainsFunc(*finalizedTimes, func(times model.TimeRange) bool { return times.Contains(testStartTime) })
+		hasFirstTime := slices.ContainsFunc(*recordedTimes, func(times model.TimeRange) bool { return times.Contains(testStartTime) })
 		if isDuplicate || hasFirstTime == isTimed {
-			t.Errorf("is_timed=%t: is_duplicate=%t finalized_times=%v", isTimed, isDuplicate, *finalizedTimes)
+			t.Errorf("is_timed=%t: is_duplicate=%t recorded_times=%v", isTimed, isDuplicate, *recordedTimes)
 		}
 	}
 }

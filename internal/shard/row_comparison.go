@@ -67,7 +67,7 @@ func (m *Manager) compareRows(ctx context.Context, batch *Batch, doubt rowDoubt)
 	if c.isComplete || batch.RefusalIfNew != nil {
 		return c, nil
 	}
-	if err := m.omitPartsOfUntimedRows(ctx, c, batch); err != nil || len(c.storedRows) == 0 {
+	if err := m.recordUntimedRows(ctx, c, batch); err != nil || len(c.storedRows) == 0 {
 		return c, wrapSearchError(err)
 	}
 	return c, c.decodeRemainingRows(ctx, batch.sentPayload)

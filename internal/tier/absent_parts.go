@@ -82,7 +82,7 @@ func (s *Store) findAndCommitLosses(
 }
 
 // commitAbsences looks up each object once more, since a node remembers a loss. It reports whether one has returned.
-// The lost parts get the ResendEpoch and IsFinal of resend.
+// The lost parts get the ResendEpoch and HasUntimedResend of resend.
 func (s *Store) commitAbsences(ctx context.Context, lost lostParts, resend catalog.AbsenceCommand) (hasReturned bool, err error) {
 	parts := slices.DeleteFunc(slices.Clone(lost.parts), func(entry *catalog.Part) bool { return entry.Absence.IsFinal })
 	chunkSize := maxAbsenceCount
@@ -91,13 +91,16 @@ func (s *Store) commitAbsences(ctx context.Context, lost lostParts, resend catal
 	}
 	for chunk := range slices.Chunk(parts, chunkSize) {
 		exists, err := s.checkObjects(ctx, chunk)
-		command := catalog.AbsenceCommand{ResendEpoch: resend.ResendEpoch, IsFinal: resend.IsFinal, Unarchive: lost.unarchive}
+		command := resend
+		command.Unarchive = lost.unarchive
 		for index, entry := range chunk {
 			hasReturned = hasReturned || exists[index]
-			isReturning, lacksEpoch := entry.Absence.ReturnIndex != 0, resend.ResendEpoch != 0 && entry.Absence.ResendEpoch == 0
+			isReturning := entry.Absence.ReturnIndex != 0
+			lacksResend := resend.ResendEpoch != 0 && entry.Absence.ResendEpoch == 0 ||
+				resend.HasUntimedResend && !entry.Absence.HasUntimedResend
 			if exists[index] && entry.IsAbsent() && !isReturning {
 				command.Returned = append(command.Returned, entry.ID)
-			} else if !exists[index] && (!entry.IsAbsent() || isReturning || lacksEpoch || resend.IsFinal) {
+			} else if !exists[index] && (!entry.IsAbsent() || isReturning || lacksResend) {
 				command.Lost = append(command.Lost, entry.ID)
 			}
 		}

@@ -2,10 +2,8 @@ package tier
 
 import (
 	"context"
-	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
@@ -17,7 +15,7 @@ import (
 //  3. It returns without the rows that FindResentRows finds in later parts.
 
 // recordResend must precede the storing of rows that lost can have. It fails if one of those parts is returning.
-func (s *Store) recordResend(ctx context.Context, lost lostParts, isFinal bool) error {
+func (s *Store) recordResend(ctx context.Context, lost lostParts, isUntimed bool) error {
 	state := s.Catalog.State()
 	if len(lost.parts) == 0 || state.GetClusterVersion() < model.Version060 {
 		return nil
@@ -32,7 +30,7 @@ func (s *Store) recordResend(ctx context.Context, lost lostParts, isFinal bool) 
 		}
 		lost.parts[index] = current
 	}
-	resend := catalog.AbsenceCommand{ResendEpoch: state.GetNewestEpoch().Number + 1, IsFinal: isFinal}
+	resend := catalog.AbsenceCommand{ResendEpoch: state.GetNewestEpoch().Number + 1, HasUntimedResend: isUntimed}
 	hasReturned, err := s.commitAbsences(ctx, lost, resend)
 	if err == nil && hasReturned {
 		return newReturningObjectError()
@@ -42,24 +40,6 @@ func (s *Store) recordResend(ctx context.Context, lost lostParts, isFinal bool) 
 
 func newReturningObjectError() error {
 	return model.Errorf(model.CodeUnavailable, "an earlier attempt can be in an object that has just returned")
-}
-
-// FinalizeAbsences must precede the storing of rows that an attempt through lastEpoch can have stored at other times,
-// within times. It keeps the lost parts that can have that attempt from returning.
-func (s *Store) FinalizeAbsences(ctx context.Context, rows *block.Block, times model.TimeRange, lastEpoch model.EpochNumber) error {
-	selector := catalog.Selector{Tenant: rows.Tenant, Signals: []model.Signal{rows.Signal}, Times: times}
-	parts := s.Catalog.State().ListLiveParts(selector)
-	var selectors []catalog.Selector
-	origins := &rows.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary
-	for code := range uint32(origins.Len()) {
-		selector.Services = selectUnmaskedService(origins.Get(code))
-		selectors = append(selectors, selector)
-	}
-	parts = slices.DeleteFunc(parts, func(entry *catalog.Part) bool {
-		return !s.Bucket.IsKnownLost(entry) || lastEpoch != 0 && !entry.CanHaveRowsThrough(lastEpoch) ||
-			!canHaveRows(entry, selectors)
-	})
-	return s.recordResend(ctx, lostParts{parts: parts}, true)
 }
 
 // recordReturningRows makes the later returns of lost, which can have resends of returnedPart, compare with its rows.
@@ -121,8 +101,7 @@ func (s *Store) FindResentRows(ctx context.Context, entry *catalog.Part) (isRese
 func (s *Store) findResentRowsInBlock(
 	ctx context.Context, entry *catalog.Part, reader *part.Reader, blockIndex int,
 ) (resentRows []uint32, err error) {
-	const maxSearchBytes = 64 << 20
-	err = admission.UseMemory(ctx, min(maxSearchBytes, 64*entry.SizeBytes), func(ctx context.Context) error {
+	err = admission.UseMemory(ctx, estimateBlockSearchBytes(entry), func(ctx context.Context) error {
 		rows, err := reader.ReadBlock(ctx, blockIndex, nil)
 		if err == nil { // A group has the rows of several batches, of which only some can have been resent.
 			resentRows, err = s.FindStoredRows(ctx, rows, RowQuery{AcceptsPartialGroups: true, returnedPart: entry})
@@ -130,4 +109,10 @@ func (s *Store) findResentRowsInBlock(
 		return err
 	})
 	return resentRows, err
+}
+
+// estimateBlockSearchBytes returns the memory of one decoded block of entry with its hashes.
+func estimateBlockSearchBytes(entry *catalog.Part) int64 {
+	const maxBytes, expansionFactor = 64 << 20, 64
+	return min(maxBytes, expansionFactor*entry.SizeBytes)
 }

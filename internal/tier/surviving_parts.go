@@ -2,7 +2,6 @@ package tier
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -79,11 +78,9 @@ func (s *Store) IsLostWithRows(ctx context.Context, index *catalog.Part, rows ca
 	if !s.IsLost(ctx, index) {
 		return false
 	}
-	if slices.ContainsFunc(rows.Services, func(service string) bool { return hasMask([]byte(service)) }) {
-		rows.Services = nil
-	}
+	selectors := []catalog.Selector{allowMaskedServices(rows)}
 	parts, _, err := s.listSurvivingParts(ctx, func(entry *catalog.Part) bool {
-		return index.CanIndex(entry) && (rows.Tenant == "" || canHaveRows(entry, []catalog.Selector{rows}))
+		return index.CanIndex(entry) && (rows.Tenant == "" || canHaveRows(entry, selectors))
 	}, s.ListManifestParts)
 	return err == nil && len(parts) == 0
 }

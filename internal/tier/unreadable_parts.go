@@ -112,6 +112,14 @@ func selectUnmaskedService(origin []byte) []string {
 	return nil
 }
 
+// allowMaskedServices returns rows without its services if one has a mask, which can stand for any.
+func allowMaskedServices(rows catalog.Selector) catalog.Selector {
+	if slices.ContainsFunc(rows.Services, func(service string) bool { return hasMask([]byte(service)) }) {
+		rows.Services = nil
+	}
+	return rows
+}
+
 func canHaveRows(entry *catalog.Part, rows []catalog.Selector) bool {
 	hasMaskedService := slices.ContainsFunc(entry.Segments, func(segment model.Segment) bool {
 		return hasMask([]byte(segment.FirstService + segment.LastService))

@@ -16,18 +16,19 @@ A search that misses a row which the part can have first gives it a `ResendEpoch
 the shards flush the earlier ones, and the planner rewrites the part without the rows that parts from that epoch on have. Small parts are not merged across that epoch, so an equal line from before the loss is kept.
 If the resend is itself lost, its part is later compared with the first.
 
-A record without a time is stored at another time by its resend, so no comparison finds it (`untimed_resend_doubles_after_return`: 1,200 of 600 rows). Only such a batch makes an absence final.
-If its index is lost too, it cannot be told from a new batch, so that applies to the lost parts of its service at any time.
+A record without a time is stored at another time by its resend (`untimed_resend_doubles_after_return`: 1,200 of 600 rows). If its index is lost too, it cannot be told from a new batch, so it marks the
+lost parts of its service at any time. Equal lines at different times are usual, so none is removed. A marked part returns if no later row equals one of its own apart from the time. Otherwise its absence is final.
 
-**Failed attempts.** Making the absence final for every possible resend let one new record [hide a whole intact part](new-record-hides-returned-part.md). Doing so only for proven ones doubled the others.
+**Failed attempts.** Making the absence final for every possible resend let one new record [hide a whole intact part](new-record-hides-returned-part.md). Doing so only for proven ones doubled the others,
+and doing so for every batch without times hid a part again (`returned_index_stays_lost` with `traffic`).
 
 **Rejected.** Deleting the part. The key stays in the bucket, so any later 404 for `retry_timeout` would delete an object, and 0.5.0 documents that objects can return.
 A `RecoverCommand` would also end the pins of all tenants.
 
 **Cost.** A catalog command and two flags of cluster version 6. The planner lists one key every 5 s, and looks up two objects a second while that exists or a part is absent. A manifest file with a lost part
 returns to the catalog. The gap stays after a return. A return after a resend reads the part, flushes all shards, and refuses resends of its times meanwhile.
-A new record that equals a lost one in its source, time and values counts as its resend. One new record without a time can keep the lost parts of its service omitted until the operator accepts duplicates.
+A new record that equals a lost one in its source, time and values counts as its resend. After a batch without times, the return also reads the later rows of its services, and a repeated line keeps the part omitted until the operator accepts duplicates.
 
 **Test.** `TestPartReturnsWithoutItsResentRows`, `TestEqualRowFromBeforeALossIsNoResend`, `TestPartsOfTwoLossesReturnInAnyOrder`, `TestPartOfAManifestFileReturnsWithoutItsResentRows`,
-`TestReturningPartAwaitsEarlierResendsAndRefusesLaterOnes`, `TestFlushOfResendsAwaitsARunningSearch` and `TestOnlyAResendWithoutTimesFinalizesAbsences` each failed without their part of the fix.
+`TestReturningPartAwaitsEarlierResendsAndRefusesLaterOnes`, `TestFlushOfResendsAwaitsARunningSearch`, `TestPartStaysOmittedOnlyIfAnUntimedBatchHasOneOfItsLines` and `TestOnlyAResendWithoutTimesIsRecordedAsUntimed` each failed without their part of the fix.
 `TestAcceptedLossIsAGapUntilItsObjectReturns` and `TestAbsenceChangesNoSealedEpoch` cover the absence itself.

@@ -43,6 +43,13 @@ func (m *Mover) compareReturnedPart(ctx context.Context, entry *catalog.Part) er
 	}
 	ctx, request := admission.Start(ctx, admission.Merge, "")
 	defer request.Finish()
+	if entry.Absence.HasUntimedResend {
+		if canHaveResends, err := m.store.CanHaveUntimedResends(ctx, entry); err != nil {
+			return err
+		} else if canHaveResends {
+			return m.Catalog.UpdateAbsences(ctx, catalog.AbsenceCommand{Lost: []model.PartID{entry.ID}, IsFinal: true})
+		}
+	}
 	defer m.store.TrackRewrite(entry)()
 	isResent, rowCount, err := m.store.FindResentRows(ctx, entry)
 	compared := &catalog.ComparedPart{ID: entry.ID, ReturnIndex: entry.Absence.ReturnIndex, ResentRowCount: rowCount}

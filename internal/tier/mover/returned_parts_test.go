@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
@@ -162,7 +163,7 @@ func TestReturningPartAwaitsEarlierResendsAndRefusesLaterOnes(t *testing.T) {
 	s.waitForLines(0, "abc")
 }
 
-func TestUntimedResendOmitsOnlyThePartsThatCanHaveIt(t *testing.T) {
+func TestUntimedResendMarksOnlyThePartsThatCanHaveIt(t *testing.T) {
 	s := newLossScenario(t, Options{})
 	lost := s.storeLines("a")
 	s.loseObject(lost)
@@ -171,10 +172,33 @@ func TestUntimedResendOmitsOnlyThePartsThatCanHaveIt(t *testing.T) {
 	var results []bool
 	for index, rows := range []*block.Block{otherService, s.buildLines("a"), s.buildLines("a")} {
 		times := []model.TimeRange{model.AllTime, laterTimes, model.AllTime}[index]
-		requireSuccess(t, s.nodes[1].store.FinalizeAbsences(t.Context(), rows, times, 0))
-		results = append(results, s.state.GetPart(lost.ID).Absence.IsFinal)
+		requireSuccess(t, s.nodes[1].store.RecordUntimedResend(t.Context(), rows, times, 0))
+		results = append(results, s.state.GetPart(lost.ID).Absence.HasUntimedResend)
 	}
 	if expected := []bool{false, false, true}; !slices.Equal(results, expected) {
-		t.Errorf("is_final=%v, expected %v", results, expected)
+		t.Errorf("has_untimed_resend=%v, expected %v", results, expected)
+	}
+}
+
+func TestPartStaysOmittedOnlyIfAnUntimedBatchHasOneOfItsLines(t *testing.T) {
+	for letters, isOmitted := range map[string]bool{"x": false, "bx": true} {
+		t.Run(letters, func(t *testing.T) {
+			s := newLossScenario(t, Options{})
+			lost := s.storeLines("ab")
+			restoreObject := s.loseObject(lost)
+			s.lineTime += int64(day)
+			requireSuccess(t, s.nodes[1].store.RecordUntimedResend(t.Context(), s.buildLines(letters), model.AllTime, 0))
+			s.storeLines(letters)
+			restoreObject()
+			s.waitUntil("the part is compared", func() bool {
+				current := s.state.GetPart(lost.ID)
+				return current.Absence.IsFinal || !current.IsAbsent()
+			})
+			if s.isObjectPlanned(lost) == isOmitted {
+				t.Fatalf("is_planned=%t, expected the opposite", isOmitted)
+			}
+			s.setObject(s.nodes[0].bucket.FormatClusterKey(bucket.AcceptDuplicatesKeyFormat), true)
+			s.waitUntil("plans have the part", func() bool { return s.isObjectPlanned(lost) })
+		})
 	}
 }
