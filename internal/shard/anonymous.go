@@ -37,21 +37,54 @@ func (a *attempt) selectSessionLocked() {
 		if isTaken && !strings.HasSuffix(a.session, anonymousSessionSuffix) {
 			header.Stream.Session += anonymousSessionSuffix
 		}
+		if stream = a.table.Streams[header.Stream]; stream == nil || !stream.IsHeaderless {
+			header.SpilledMark = a.findSpilledLocked(hashNumberingKey(header.Stream, false))
+		}
 	case stream != nil && stream.IsNumbered:
-	case stream != nil && stream.IsHeaderless, stream == nil && hasOtherKindInFlight,
+	case stream != nil && stream.IsHeaderless, hasOtherKindInFlight,
 		a.hasSessionLocked(numberedSessionSuffix), a.isSpilledLocked(hashNumberingKey(header.Stream, false)):
 		header.Stream.Session += numberedSessionSuffix
 	}
 }
 
-// hashNumberingKey returns the key by which the batch index keeps IsNumbered or IsHeaderless of a spilled stream.
+// inheritSequenceLocked returns the sequence from which a batch begins its stream. One that selectSessionLocked has
+// moved can continue the numbers that its sender has used before any batch was marked. It can add unanswered queries.
+func (a *attempt) inheritSequenceLocked() uint64 {
+	header, key := a.header, a.header.Stream
+	if key.Session = a.session; header.Sequence == 0 || header.Stream.Session != a.session+numberedSessionSuffix {
+		return 0
+	}
+	var sequence uint64
+	if stream := a.table.Streams[key]; stream != nil && stream.IsHeaderless {
+		sequence = stream.UnmarkedSequence
+	} else if mark := a.findSpilledLocked(hashNumberingKey(key, false)); mark != 0 {
+		sequence = mark - 1
+	} else if stream != nil { // The batch that marks it is in flight.
+		sequence = stream.Sequence
+	} else {
+		sequence = a.findSpilledLocked(hashStreamKey(key))
+	}
+	if header.Sequence <= sequence && !a.batch.precedesRetention() && a.findContentLocked(a.batch.entry.contentKey) == 0 {
+		return 0 // It is no retry, so those batches were another sender's.
+	}
+	return sequence
+}
+
+// hashNumberingKey returns the key by which the batch index keeps IsNumbered or IsHeaderless of a spilled stream. Its
+// sequence is 1 more than UnmarkedSequence.
 func hashNumberingKey(stream model.StreamKey, isNumbered bool) batchindex.Key {
 	return hashRecordKey(append(appendStreamKey([]byte{domainStream}, &stream), wire.EncodeFlags(isNumbered)))
 }
 
-func (a *attempt) isSpilledLocked(key batchindex.Key) bool {
-	return a.table.SpillIndex != 0 && a.findLocked(key, batchindex.GetInstant(batchindex.Untimed)) != 0
+// findSpilledLocked is findLocked for a record that a spill has added.
+func (a *attempt) findSpilledLocked(key batchindex.Key) uint64 {
+	if a.table.SpillIndex == 0 {
+		return 0
+	}
+	return a.findLocked(key, batchindex.GetInstant(batchindex.Untimed))
 }
+
+func (a *attempt) isSpilledLocked(key batchindex.Key) bool { return a.findSpilledLocked(key) != 0 }
 
 // hasSessionLocked reports whether batches of this kind have moved already. Either stream can have been spilled since.
 func (a *attempt) hasSessionLocked(suffix string) bool {

@@ -105,7 +105,8 @@ func TestSpillAwaitsANamedStreamUnlessAnAnonymousOneCarriesItsServices(t *testin
 }
 
 func TestHeaderlessBatchesTakeNoSequenceNumbers(t *testing.T) {
-	// A number is a numbered batch, "h" one without headers, and "!" marks a gap.
+	// A number is a numbered batch, "h" one without headers, and "!" marks a gap. "=" marks the retry of the batch
+	// with that number. The cluster is upgraded at "upgrade", or else at the start.
 	for steps, expected := range map[string]string{
 		"1 h !3 2 h 3":                `""=3 "@anonymous"=2`,
 		"h h 1 h !3 2 flush 3 h":      `""=4 "@numbered"=3`,
@@ -118,11 +119,25 @@ func TestHeaderlessBatchesTakeNoSequenceNumbers(t *testing.T) {
 		"h spill h 1":                 `""=2 "@numbered"=1`,
 		"1 spill 2":                   `""=2`,
 		"1 2":                         `""=2`,
+
+		"1 2 upgrade h =1 !4 3 h =2 4":                      `""=4 "@numbered"=4`,
+		"1 2 upgrade h flush =2 3":                          `""=3 "@numbered"=3`,
+		"1 2 spill upgrade h 3":                             `""=3 "@numbered"=3`,
+		"1 2 upgrade h spill 3":                             `"@numbered"=3`,
+		"1 2 upgrade h spill flush h spill h flush !4 3 =1": `""=5 "@numbered"=3`,
+		"1 upgrade 2 h 3":                                   `""=3 "@anonymous"=1`,
+		"h h h upgrade h !2 1 2 h":                          `""=5 "@numbered"=2`,
+		"h h upgrade h":                                     `""=3`,
 	} {
-		cluster := newTestCluster(t)
-		cluster.raiseVersion()
+		cluster, numberedBatches := newTestCluster(t), map[uint64]testBatch{}
+		if !strings.Contains(steps, "upgrade") {
+			cluster.raiseVersion()
+		}
 		for index, step := range strings.Fields(steps) {
 			switch step {
+			case "upgrade":
+				cluster.raiseVersion()
+				continue
 			case "flush":
 				cluster.flushAndRelease(t)
 				cluster.replaceLeader()
@@ -131,9 +146,13 @@ func TestHeaderlessBatchesTakeNoSequenceNumbers(t *testing.T) {
 				cluster.spillStreams(t)
 				continue
 			}
-			sequence, _ := strconv.ParseUint(strings.TrimPrefix(step, "!"), 10, 64)
+			sequence, _ := strconv.ParseUint(strings.TrimLeft(step, "!="), 10, 64)
 			batch := newTestBatch(Metadata{Sequence: sequence, IsAnonymous: sequence == 0}, "a", time.Duration(index))
-			for _, isRetry := range []bool{false, true} {
+			if step[0] == '=' {
+				batch = numberedBatches[sequence]
+			}
+			numberedBatches[sequence] = batch
+			for _, isRetry := range []bool{step[0] == '=', true} {
 				receipt, err := cluster.send(t, batch)
 				if (err != nil) != (step[0] == '!') || err == nil && receipt.IsDuplicate != isRetry {
 					t.Errorf("steps=%q index=%d: receipt=%+v error=%v", steps, index, receipt, err)

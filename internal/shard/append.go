@@ -193,13 +193,10 @@ func newGapError(header *Header, expectedSequence uint64) error {
 func (a *attempt) decideLocked() decision {
 	a.selectSessionLocked()
 	stream := a.table.Streams[a.header.Stream]
-	switch {
-	case stream != nil:
+	if stream != nil {
 		a.header.BaseSequence = stream.Sequence
-	case a.table.SpillIndex != 0:
-		a.header.BaseSequence = a.findLocked(hashStreamKey(a.header.Stream), batchindex.GetInstant(batchindex.Untimed))
-	default:
-		a.header.BaseSequence = 0 // A void decision can have raised it.
+	} else if a.header.BaseSequence = a.findSpilledLocked(hashStreamKey(a.header.Stream)); a.header.BaseSequence == 0 {
+		a.header.BaseSequence = a.inheritSequenceLocked()
 	}
 	var outcome decision
 	if a.header.Sequence != 0 {

@@ -33,7 +33,9 @@ type Header struct {
 	SetsStartTime bool
 	// SetsNumbering lets the batch set Stream.IsNumbered or Stream.IsHeaderless. It needs model.Version060.
 	SetsNumbering bool
-	Delivery      progress.Tick
+	// SpilledMark is 1 more than the Stream.UnmarkedSequence that the stream had at a spill, or zero. It needs SetsNumbering.
+	SpilledMark uint64
+	Delivery    progress.Tick
 
 	Times     model.TimeRange // Of the stored records. Empty if there are none.
 	IndexTime int64           // The time under which the batch index files the batch, or untimed.
@@ -83,7 +85,10 @@ func appendHeader(buffer []byte, header *Header) []byte {
 	}
 	buffer = appendStreamKey(append(buffer, 0), &header.Stream)
 	buffer = wire.AppendFlags(buffer, header.IsDeclared, header.IsClosed, header.IsShared, header.IsLate,
-		header.IsAnonymous, false, header.SkipsSequences, header.SetsStartTime, header.SetsNumbering)
+		header.IsAnonymous, false, header.SkipsSequences, header.SetsStartTime, header.SetsNumbering, header.SpilledMark != 0)
+	if header.SpilledMark != 0 {
+		buffer = binary.AppendUvarint(buffer, header.SpilledMark)
+	}
 	buffer = wire.AppendUvarints(
 		buffer,
 		header.Sequence,
@@ -168,8 +173,12 @@ func readHeaderWithoutOrigins(reader *wire.Reader) *Header {
 // readHeaderPrefix reads the fields with which the header of a batch starts in every version.
 func readHeaderPrefix(reader *wire.Reader) (header *Header, hasServiceHosts bool) {
 	header = &Header{Stream: readStreamKey(reader)}
+	var hasSpilledMark bool
 	reader.ReadFlags(&header.IsDeclared, &header.IsClosed, &header.IsShared, &header.IsLate, &header.IsAnonymous,
-		&hasServiceHosts, &header.SkipsSequences, &header.SetsStartTime, &header.SetsNumbering)
+		&hasServiceHosts, &header.SkipsSequences, &header.SetsStartTime, &header.SetsNumbering, &hasSpilledMark)
+	if hasSpilledMark {
+		header.SpilledMark = reader.ReadUvarint()
+	}
 	header.Sequence, header.BaseSequence = reader.ReadUvarint(), reader.ReadUvarint()
 	header.LateCount = reader.ReadUvarint()
 	return header, hasServiceHosts

@@ -159,7 +159,7 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 	hasLifetime := stream.StartTime != 0 || stream.EndTime != 0
 	buffer = wire.AppendFlags(buffer, stream.IsDeclared, stream.IsClosed, stream.IsShared, stream.IsDelayed,
 		stream.LateDelivery != 0, stream.IsAnonymous, false, len(stream.skippedSequences) > 0, hasLifetime,
-		stream.IsNumbered, stream.IsHeaderless, stream.IsWatermarkDelayed)
+		stream.IsNumbered, stream.IsHeaderless, stream.IsWatermarkDelayed, stream.UnmarkedSequence != 0)
 	buffer = wire.AppendUvarints(buffer,
 		stream.FirstIndex, stream.Sequence, stream.LateCount, stream.LastIndex, uint64(stream.Delivery),
 		uint64(stream.ClosedDelivery))
@@ -180,15 +180,18 @@ func appendStream(buffer []byte, stream *Stream) []byte {
 	if hasLifetime {
 		buffer = wire.AppendUvarints(buffer, uint64(stream.StartTime), uint64(stream.EndTime), uint64(stream.ResumeTime))
 	}
+	if stream.UnmarkedSequence != 0 {
+		buffer = binary.AppendUvarint(buffer, stream.UnmarkedSequence)
+	}
 	return appendRunList(buffer, stream.Origins)
 }
 
 func readStream(reader *wire.Reader, version byte) *Stream {
 	stream := &Stream{Key: readStreamKey(reader)}
-	var hasLateDelivery, hasFirstHosts, hasSkippedSequences, hasLifetime bool
+	var hasLateDelivery, hasFirstHosts, hasSkippedSequences, hasLifetime, hasUnmarkedSequence bool
 	reader.ReadFlags(&stream.IsDeclared, &stream.IsClosed, &stream.IsShared, &stream.IsDelayed, &hasLateDelivery,
 		&stream.IsAnonymous, &hasFirstHosts, &hasSkippedSequences, &hasLifetime,
-		&stream.IsNumbered, &stream.IsHeaderless, &stream.IsWatermarkDelayed)
+		&stream.IsNumbered, &stream.IsHeaderless, &stream.IsWatermarkDelayed, &hasUnmarkedSequence)
 	stream.FirstIndex, stream.Sequence = reader.ReadUvarint(), reader.ReadUvarint()
 	stream.LateCount = reader.ReadUvarint()
 	if version < historyFormatVersion {
@@ -216,6 +219,9 @@ func readStream(reader *wire.Reader, version byte) *Stream {
 	if hasLifetime {
 		stream.StartTime, stream.EndTime = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 		stream.ResumeTime = int64(reader.ReadUvarint())
+	}
+	if hasUnmarkedSequence {
+		stream.UnmarkedSequence = reader.ReadUvarint()
 	}
 	stream.Origins = readRunList(reader)
 	return stream

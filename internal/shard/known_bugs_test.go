@@ -23,12 +23,3 @@ func TestNewUntimedBatchIsStoredBesideALostIndex(t *testing.T) {
 	_, err := cluster.send(t, newUntimedTestBatch("new"))
 	knownbugtest.ExpectFailure(t, "lost_index_refuses_untimed_batches", err)
 }
-
-func TestFirstHeaderlessBatchTakesNoNumberOfAnUpgradedStream(t *testing.T) {
-	cluster := newTestCluster(t)
-	cluster.mustSend(t, newTestBatch(Metadata{Sequence: 1}, "first", 0))
-	cluster.raiseVersion()
-	cluster.mustSend(t, newTestBatch(Metadata{IsAnonymous: true}, "other", 0))
-	_, err := cluster.send(t, newTestBatch(Metadata{Sequence: 2}, "second", 0))
-	knownbugtest.ExpectFailure(t, "headerless_batch_takes_number_of_idle_stream", err)
-}

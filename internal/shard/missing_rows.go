@@ -127,7 +127,7 @@ func (a *attempt) canPrecedeLostSpillLocked() bool {
 		return false
 	}
 	key := hashStreamKey(a.header.Stream)
-	a.findLocked(key, batchindex.GetInstant(batchindex.Untimed))
+	a.findSpilledLocked(key)
 	return a.combineSearches(key).HasLostObject
 }
 

@@ -274,7 +274,7 @@ func (r *replica) applyCommandLocked(header *Header) {
 		}
 		r.addRecordLocked(record)
 		if stream.IsNumbered || stream.IsHeaderless {
-			record.Key = hashNumberingKey(stream.Key, stream.IsNumbered)
+			record.Key, record.Sequence = hashNumberingKey(stream.Key, stream.IsNumbered), stream.UnmarkedSequence+1
 			r.addRecordLocked(record)
 		}
 	}

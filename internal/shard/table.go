@@ -31,9 +31,11 @@ type Stream struct {
 	IsWatermarkDelayed bool
 	// IsAnonymous is that of its first header. Other sessions of its source can be those of other processes.
 	IsAnonymous bool
-	// IsNumbered means that a sender numbers its batches, and IsHeaderless that the first had neither a number nor a
-	// stated source. Both are false before model.Version060.
+	// IsNumbered means that a sender numbers its batches, and IsHeaderless that one with neither a number nor a stated
+	// source came first. Both ignore the batches before model.Version060.
 	IsNumbered, IsHeaderless bool
+	// UnmarkedSequence is the Sequence before the batch that has set IsHeaderless. A sender can have numbered those.
+	UnmarkedSequence uint64
 
 	Delivery         progress.Tick     // Of the last batch.
 	ClosedDelivery   progress.Tick     // Of the last batch that closed it while it had no declarations.
@@ -162,9 +164,10 @@ func (s *Stream) addBatch(header *Header) {
 	if header.SkipsSequences {
 		s.skippedSequences = append(slices.Clip(s.skippedSequences), sequenceRange{s.Sequence + 1, header.Sequence - 1})
 	}
-	if header.SetsNumbering {
-		s.IsNumbered = s.IsNumbered || header.Sequence != 0
-		s.IsHeaderless = s.IsHeaderless || header.Sequence == 0 && s.Sequence == 0
+	if header.SetsNumbering && header.Sequence != 0 {
+		s.IsNumbered = true
+	} else if header.SetsNumbering && !s.IsNumbered && !s.IsHeaderless {
+		s.IsHeaderless, s.UnmarkedSequence = true, cmp.Or(header.SpilledMark, s.Sequence+1)-1
 	}
 	s.Sequence = max(s.Sequence+1, header.Sequence)
 	s.LateCount += header.LateCount

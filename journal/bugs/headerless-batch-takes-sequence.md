@@ -13,7 +13,9 @@ headerless batch another session would have changed the listing of all stock sen
 
 A spill keeps the mark as a second record of the batch index. That costs one more lookup for the first batch of a stream.
 
-**Remaining.** No earlier release has recorded whether a stream is numbered, so it lacks the mark until a numbered batch is stored. A host's first headerless batches then still
-take numbers (`headerless_batch_takes_number_of_idle_stream`). Moving them out of every unmarked stream would change the session of all stock senders at the upgrade.
+No earlier release has recorded whether a stream is numbered, so the first headerless batches after an upgrade still took numbers (`headerless_batch_takes_number_of_idle_stream`).
+The first of them now marks the stream with its sequence, and `@numbered` continues from there. A lower number that is no retry begins at 1, because the earlier batches were then another sender's.
 
-**Test.** `TestHeaderlessBatchesTakeNoSequenceNumbers`, whose cases with a spill failed without the record. `TestFirstHeaderlessBatchTakesNoNumberOfAnUpgradedStream` is expected to fail.
+**Cost.** A number in the stream, and in the log entry after a spill. Such a sender is listed in `@numbered` from the upgrade on.
+
+**Test.** `TestHeaderlessBatchesTakeNoSequenceNumbers`, whose cases with a spill failed without the record, and those with an upgrade without the inherited sequence.
