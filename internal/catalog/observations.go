@@ -43,18 +43,28 @@ func (o Observations) IsHealthy(node *Node) bool {
 	return node != nil && node.Up && !node.Lost && o.Failures[node.ID] == "" && !o.UnusableNodes[node.ID]
 }
 
-// CountCatalogVoters returns the number of the catalog's voters that are on healthy nodes and can vote.
-func (o Observations) CountCatalogVoters(nodes map[model.NodeID]*Node) int {
-	return countNodes(o.CatalogVoters, func(id model.NodeID) bool {
-		return o.IsHealthy(nodes[id]) && !o.Rejoining[id].HasCatalog
+// ListCatalogVoters returns the catalog's voters that are on healthy nodes and can vote.
+func (o Observations) ListCatalogVoters(nodes map[model.NodeID]*Node) []model.NodeID {
+	return slices.DeleteFunc(slices.Clone(o.CatalogVoters), func(id model.NodeID) bool {
+		return !o.IsHealthy(nodes[id]) || o.Rejoining[id].HasCatalog
 	})
 }
 
-// CountShardVoters is CountCatalogVoters for a shard.
-func (o Observations) CountShardVoters(shard *Shard, nodes map[model.NodeID]*Node) int {
-	return countNodes(shard.Voters, func(id model.NodeID) bool {
-		return o.IsHealthy(nodes[id]) && !slices.Contains(o.Rejoining[id].Shards, shard.ID)
+// CountCatalogVoters is the length of ListCatalogVoters.
+func (o Observations) CountCatalogVoters(nodes map[model.NodeID]*Node) int {
+	return len(o.ListCatalogVoters(nodes))
+}
+
+// ListShardVoters is ListCatalogVoters for a shard.
+func (o Observations) ListShardVoters(shard *Shard, nodes map[model.NodeID]*Node) []model.NodeID {
+	return slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool {
+		return !o.IsHealthy(nodes[id]) || slices.Contains(o.Rejoining[id].Shards, shard.ID)
 	})
+}
+
+// CountShardVoters is the length of ListShardVoters.
+func (o Observations) CountShardVoters(shard *Shard, nodes map[model.NodeID]*Node) int {
+	return len(o.ListShardVoters(shard, nodes))
 }
 
 // HasUsableObject reports whether part has an object that counts.

@@ -111,6 +111,9 @@ func (m *linkMonitor) listUnreachableNodes() []model.NodeID {
 	return m.unreachable
 }
 
+// ListUnreachableNodes returns the other ends of the cut links of this node.
+func (c *reporter) ListUnreachableNodes() []model.NodeID { return c.links.listUnreachableNodes() }
+
 // listRelayPeers returns, while this node has unreachable nodes, its peers that have none.
 func (m *linkMonitor) listRelayPeers() []model.NodeID {
 	m.mutex.Lock()

@@ -53,6 +53,8 @@ type NodeFailures struct {
 	Rejoining        catalog.RejoiningReplicas `cbor:"30,keyasint,omitzero"`
 	// CommitIndexes has that of each replica of a shard. A node of release 0.5.0 reports none.
 	CommitIndexes map[model.ShardID]uint64 `cbor:"32,keyasint,omitempty"`
+	// UnreachableNodes are up, but have no working link from this node. A node of release 0.5.0 reports none.
+	UnreachableNodes []model.NodeID `cbor:"33,keyasint,omitempty"`
 	// ObjectStoreAge is the time since the start of the failure in ObjectStore, or else since the last successful
 	// probe.
 	ObjectStoreAge time.Duration `cbor:"31,keyasint,omitempty"`

@@ -52,13 +52,12 @@ func (a *assessment) isHealthy(id model.NodeID) bool { return a.observations.IsH
 // isSafe reports whether, after the failure of any one more machine, every group would have a majority and every part a
 // reachable copy.
 func (a *assessment) isSafe(inputs Inputs) bool {
-	hasSpareVoter := func(usableCount int, voters []model.NodeID) bool { return 2*(usableCount-1) > len(voters) }
 	if voters := a.observations.CatalogVoters; len(voters) > 0 &&
-		!hasSpareVoter(a.observations.CountCatalogVoters(a.nodes), voters) {
+		!a.hasSpareVoter(inputs, a.observations.ListCatalogVoters(a.nodes), len(voters)) {
 		return false
 	}
 	if slices.ContainsFunc(inputs.Shards, func(shard *catalog.Shard) bool {
-		return !isUnreported(shard) && !hasSpareVoter(a.observations.CountShardVoters(shard, a.nodes), shard.Voters)
+		return !isUnreported(shard) && !a.hasSpareVoter(inputs, a.observations.ListShardVoters(shard, a.nodes), len(shard.Voters))
 	}) {
 		return false
 	}
@@ -69,6 +68,25 @@ func (a *assessment) isSafe(inputs Inputs) bool {
 		}
 	}
 	return a.hasSpareCopies(inputs)
+}
+
+// hasSpareVoter reports whether, without any one of usableVoters, another has working links to a majority of voterCount.
+func (a *assessment) hasSpareVoter(inputs Inputs, usableVoters []model.NodeID, voterCount int) bool {
+	reaches := func(from, to model.NodeID) bool {
+		return !slices.Contains(inputs.Failures[a.nodes[from].Name].UnreachableNodes, to)
+	}
+	canLead := func(leader, failed model.NodeID) bool {
+		followerCount := 0
+		for _, id := range usableVoters {
+			if id != failed && reaches(leader, id) && reaches(id, leader) {
+				followerCount++
+			}
+		}
+		return leader != failed && 2*followerCount > voterCount
+	}
+	return len(usableVoters) > 0 && !slices.ContainsFunc(usableVoters, func(failed model.NodeID) bool {
+		return !slices.ContainsFunc(usableVoters, func(leader model.NodeID) bool { return canLead(leader, failed) })
+	})
 }
 
 // hasSpareCopies reports whether every part keeps a reachable copy without any one node. An object is reachable only

@@ -132,3 +132,32 @@ func TestShardWithoutAQuorumIsReadableOnlyWithItsSealedEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestSafetyNeedsALinkedMajorityWithoutAnyNode(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		voterCount int
+		cutLinks   map[string][]model.NodeID
+		isSafe     bool
+	}{
+		"three without a cut":         {3, nil, true},
+		"three with a cut":            {3, map[string][]model.NodeID{"2": {3}}, false},
+		"a cut to a node of no group": {3, map[string][]model.NodeID{"2": {4}}, true},
+		"five with a cut":             {5, map[string][]model.NodeID{"2": {3}}, true},
+		"five with two cut zones":     {5, map[string][]model.NodeID{"2": {4, 5}, "3": {4, 5}}, false},
+	} {
+		voters := []model.NodeID{1, 2, 3, 4, 5}[:testCase.voterCount]
+		for _, inputs := range []Inputs{
+			{Shards: []*catalog.Shard{{Voters: voters}}}, {Observations: catalog.Observations{CatalogVoters: voters}},
+		} {
+			inputs.Failures = map[string]NodeFailures{}
+			for id := model.NodeID(1); id <= 5; id++ {
+				node := &catalog.Node{Peer: model.Peer{ID: id}, Name: fmt.Sprint(uint64(id)), Up: true}
+				inputs.Nodes = append(inputs.Nodes, node)
+				inputs.Failures[node.Name] = NodeFailures{UnreachableNodes: testCase.cutLinks[node.Name]}
+			}
+			if result := Assess(inputs); result.Safe != testCase.isSafe {
+				t.Errorf("%s: health=%+v", name, result)
+			}
+		}
+	}
+}

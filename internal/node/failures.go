@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -33,7 +34,7 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 		failures.Replicas = (*damage).Error()
 	}
 	failures.Rejoining.HasCatalog, failures.Rejoining.Shards = n.control.ListRejoiningReplicas()
-	failures.CommitIndexes = n.control.ListCommitIndexes()
+	failures.CommitIndexes, failures.UnreachableNodes = n.control.ListCommitIndexes(), n.control.ListUnreachableNodes()
 	if err := n.ingest.CheckBacklog(); err != nil {
 		failures.Backlog = err.Error()
 	}
@@ -47,12 +48,12 @@ func (n *node) getFailures(context.Context, struct{}) (failures health.NodeFailu
 	return failures, nil
 }
 
-// listFailures returns getFailures of each node that is up, by node name.
-func (n *node) listFailures(ctx context.Context) map[string]health.NodeFailures {
+// listFailures returns getFailures of each of members that is up, by node name.
+func (n *node) listFailures(ctx context.Context, members []*catalog.Node) map[string]health.NodeFailures {
 	ctx, cancel := context.WithTimeout(ctx, failuresTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	members, failures := n.control.State().ListNodes(), map[string]health.NodeFailures{}
+	failures := map[string]health.NodeFailures{}
 	_ = admission.ForEach(ctx, len(members), len(members), func(ctx context.Context, index int) error {
 		if member := members[index]; member.Up {
 			failure, err := rpc.Invoke[struct{}, health.NodeFailures](

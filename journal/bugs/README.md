@@ -663,6 +663,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
 - [A `running` fact made a healthy service lag for ever](running-fact-makes-healthy-service-lag.md)
+- [The status said safe beside a lost disk or a cut link](safe-beside-unqueried-node-or-cut-link.md)
 - [The status called one copy safe, and four of five voters unsafe](safe-status-with-one-copy.md)
 - [The status said safe while missing objects were uploaded again](safe-while-objects-are-restored.md)
 - [The status was safe while only one node reached the bucket](safe-with-bucket-on-one-node.md)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -118,6 +119,12 @@ func (n *node) changeAddresses() {
 }
 
 func (n *node) start() { requireSuccess(n.t, n.Start()) }
+
+func sendSignal(signal syscall.Signal, nodes ...*node) {
+	for _, member := range nodes {
+		member.SendSignal(signal)
+	}
+}
 
 // connect returns a client that does not retry.
 func (n *node) connect() *client.Client {

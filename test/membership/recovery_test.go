@@ -185,11 +185,6 @@ func checkLateBatchesAreStated(t *testing.T, isRestarted bool) {
 	survivor, lost := c.nodes[2], c.nodes[:2]
 	c.writeLogs(survivor, recordCount, 0)
 	c.waitForRecords(survivor)
-	sendSignal := func(signal syscall.Signal, nodes ...*node) {
-		for _, member := range nodes {
-			member.SendSignal(signal)
-		}
-	}
 	sendSignal(syscall.SIGSTOP, lost...)
 	c.recoverWithout(survivor, lost...)
 	c.waitForRecords(survivor)

@@ -201,3 +201,22 @@ func TestClusterFormsAtNewAddressesThroughASeedWithoutTheCatalog(t *testing.T) {
 	}
 	c.waitUntilReady(c.nodes...)
 }
+
+func TestFirstStatusOfAReplacementIsNotSafeBesideTheLostDisk(t *testing.T) {
+	c := startCluster(t, "", allRoles, allRoles, allRoles)
+	member := c.nodes[2]
+	lostID := findNode(c.waitForStatus(member, func(status client.Status) bool { return status.Health.Safe }), member.Name).ID
+	sendSignal(syscall.SIGSTOP, c.nodes[:2]...) // The request must precede the catalog of the replacement.
+	member.Kill()
+	requireSuccess(t, os.RemoveAll(member.DataDirectory))
+	member.start()
+	connection := member.connect()
+	for !client.HasStatus(connection.CheckReady(t.Context()), http.StatusServiceUnavailable) && member.IsRunning() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.AfterFunc(100*time.Millisecond, func() { sendSignal(syscall.SIGCONT, c.nodes[:2]...) })
+	status := c.waitForStatus(member, func(client.Status) bool { return true })
+	if status.Health.Safe && findNode(status, member.Name).ID == lostID {
+		t.Errorf("with the lost node_id=%s, status=%s", lostID, status.Body)
+	}
+}

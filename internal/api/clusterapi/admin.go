@@ -3,6 +3,7 @@ package clusterapi
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -18,7 +19,8 @@ import (
 
 func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) error {
 	failures := make(chan map[string]health.NodeFailures, 1) // Both calls can wait for the same silent node.
-	go func() { failures <- h.ListFailures(request.Context()) }()
+	queriedNodes := h.Control.State().ListNodes()
+	go func() { failures <- h.ListFailures(request.Context(), queriedNodes) }()
 	awaitedNodes := h.Control.ListAwaitedNodes(request.Context())
 	var blockingNames []string
 	for _, node := range awaitedNodes {
@@ -35,8 +37,9 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 			"visible; start the catalog nodes that are down, or ask another node: %w", err)
 	}
 	state := h.Control.State()
-	nodeFailures := <-failures
-	observations := health.AddReports(h.Control.GetObservations(), state.ListNodes(), nodeFailures)
+	nodes, nodeFailures := state.ListNodes(), <-failures
+	maps.Copy(nodeFailures, h.ListFailures(request.Context(), listUnqueriedNodes(nodes, queriedNodes)))
+	observations := health.AddReports(h.Control.GetObservations(), nodes, nodeFailures)
 	statistics := state.ComputeObservedStatistics(observations)
 	response := client.Status{
 		Nodes: listNodeStatuses(state, observations), Shards: []client.ShardStatus{}, Tiers: map[string]client.TierUsage{},
@@ -46,7 +49,7 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 		ClusterVersion: int(state.GetClusterVersion()), AwaitedNodes: describeAwaitedNodes(awaitedNodes),
 	}
 	response.Health = health.Assess(health.Inputs{
-		Nodes: state.ListNodes(), Shards: state.ListShards(), Parts: state.ListLocalParts(),
+		Nodes: nodes, Shards: state.ListShards(), Parts: state.ListLocalParts(),
 		Epoch: state.GetNewestEpoch(), Observations: observations,
 		Failures: nodeFailures, HasColdData: statistics.Tiers[model.Cold].Files > 0,
 		EpochAge: h.Epochs.GetAge(), InitialNodeCount: state.GetCluster().InitialNodeCount,
@@ -66,6 +69,14 @@ func (h handlers) getStatus(writer http.ResponseWriter, request *http.Request) e
 		h.describeShards(&response, epoch)
 	}
 	return api.WriteJSON(writer, http.StatusOK, response)
+}
+
+// listUnqueriedNodes returns the nodes that a catalog from before its Sync has lacked or listed as down. Without a report,
+// they would count as healthy.
+func listUnqueriedNodes(nodes, queriedNodes []*catalog.Node) []*catalog.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *catalog.Node) bool {
+		return slices.ContainsFunc(queriedNodes, func(queried *catalog.Node) bool { return queried.ID == node.ID && queried.Up })
+	})
 }
 
 func describeAwaitedNodes(nodes []control.AwaitedNode) []client.AwaitedNode {

@@ -21,8 +21,8 @@ type Dependencies struct {
 	Compact func(context.Context) error
 	// ClearCaches empties the caches of this node, for measurements.
 	ClearCaches func()
-	// ListFailures returns health.Inputs.Failures.
-	ListFailures func(context.Context) map[string]health.NodeFailures
+	// ListFailures returns health.Inputs.Failures for those of the nodes that are up.
+	ListFailures func(context.Context, []*catalog.Node) map[string]health.NodeFailures
 	Epochs       *health.EpochMonitor
 }
 
