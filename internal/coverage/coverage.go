@@ -77,6 +77,9 @@ type Coverage struct {
 	NotYetDue []SourceProgress
 	// LateSource is the source of that stream, if its watermark is over shard.MaxTimelyDelay old.
 	LateSource string
+	// LateStream is the delivering stream with the lowest watermark, if no list has it as an origin of the service, and that
+	// watermark precedes the window's end and is over shard.MaxTimelyDelay old. It is also set after the wait for it has ended.
+	LateStream SourceProgress
 	// SilentSource is the source of an open stream of any service that is no longer awaited, because it has delivered nothing for
 	// LatenessBound. Its watermark precedes the window's end.
 	SilentSource string

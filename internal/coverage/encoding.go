@@ -18,6 +18,7 @@ func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
 	}
 	buffer = wire.AppendUvarints(append(buffer, byte(c.Signal), byte(c.Status), flags), uint64(c.OldUnaccountedCount))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, c.LateSource), c.SilentSource)
+	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, c.LateStream.Source), uint64(c.LateStream.Watermark))
 	if c.Status == StatusCovered {
 		return buffer
 	}
@@ -63,6 +64,8 @@ func (c *Coverage) read(reader *responseReader, baseTime int64) {
 	reader.ReadFlags(flags[:]...)
 	c.OldUnaccountedCount, c.Complete = int(reader.ReadUvarint()), c.Status == StatusCovered
 	c.LateSource, c.SilentSource = reader.readSubstring(), reader.readSubstring()
+	lateSource := reader.readSubstring()
+	c.LateStream = SourceProgress{Source: lateSource, Host: lateSource, Watermark: int64(reader.ReadUvarint())}
 	if c.Complete {
 		c.CoveredThrough, c.CoveredWithoutStops, c.CoveredByOwnOrigins = baseTime, baseTime, baseTime
 		c.DeliveredThrough, c.DeliveredWithoutStops = baseTime, baseTime

@@ -231,10 +231,13 @@ func (c *Coverage) addPendingSources(now clock, window model.TimeRange, limit *p
 		hasSource := func(origin SourceProgress) bool { return origin.Source == source }
 		return slices.ContainsFunc(c.Lagging, hasSource) || slices.ContainsFunc(c.Unaccounted, hasSource) || slices.ContainsFunc(c.NotYetDue, hasSource)
 	}
-	if limit.coveredTime < window.End && limit.coveredTime == c.CoveredWithoutStops && !isListed(limit.awaited.Source) {
-		c.NotYetDue = slices.Insert(c.NotYetDue[:min(len(c.NotYetDue), MaxListedOrigins-1)], 0, limit.awaited)
-		if now.getAge(limit.awaited.Watermark) > shard.MaxTimelyDelay {
-			c.LateSource = limit.awaited.Source
+	if awaited := limit.awaited; awaited.Source != "" && awaited.Watermark < window.End && !isListed(awaited.Source) {
+		if now.getAge(awaited.Watermark) > shard.MaxTimelyDelay {
+			c.LateStream = awaited
+		}
+		if limit.coveredTime < window.End && limit.coveredTime == c.CoveredWithoutStops {
+			c.NotYetDue = slices.Insert(c.NotYetDue[:min(len(c.NotYetDue), MaxListedOrigins-1)], 0, awaited)
+			c.LateSource = c.LateStream.Source
 		}
 	}
 	count := sort.Search(len(limit.silentGroups), func(index int) bool { return limit.silentGroups[index].times.Start >= window.End })

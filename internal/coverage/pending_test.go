@@ -143,3 +143,30 @@ func TestLateStreamDelaysOnlyTheRulesOfItsService(t *testing.T) {
 		}
 	}
 }
+
+// The epoch is sealed at second 2400, and the window of ledger ends at windowEnd.
+func TestLateStreamIsNamedWhileItDelivers(t *testing.T) {
+	other := newDeclaring("b", model.Logs, 0, endOfTests).with(func(s *sender) { s.service = "tax" })
+	for name, testCase := range map[string]struct {
+		sender     sender
+		windowEnd  int
+		isExpected bool
+	}{
+		"on time":              {other, 2400, false},
+		"60 s late":            {other.withDelay(60), 2380, true},
+		"after the window":     {other.withDelay(60), 2300, false},
+		"in an estimated time": {other.withDelay(300), 2200, true},
+		"silent":               {other.with(func(s *sender) { s.last = 2100 }), 2200, false},
+		"of the service":       {newDeclaring("b", model.Logs, 0, endOfTests).withDelay(60), 2380, false},
+	} {
+		cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests), testCase.sender})
+		window := model.TimeRange{Start: getTime(2000), End: getTime(testCase.windowEnd)}
+		coverages, err := cluster.services[0].GetWindowCoverage(t.Context(), cluster.sealEpoch(getTime(2400)), []string{"ledger"}, window)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if stream := coverages[0].LateStream; (stream.Source == "b" && window.Contains(stream.Watermark)) != testCase.isExpected {
+			t.Errorf("%s: late_stream=%+v, expected is_named=%t", name, stream, testCase.isExpected)
+		}
+	}
+}

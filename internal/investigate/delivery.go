@@ -64,8 +64,9 @@ func (a *coverageStage) removeUndeliveredCandidates(
 	return slices.DeleteFunc(candidates, func(candidate *localize.Candidate) bool {
 		incomplete := listUndelivered(candidate, coverages)
 		isInherited, inheritedErr := a.canInheritLateLoss(ctx, candidate)
-		err = cmp.Or(err, inheritedErr)
-		isUncertain := isInherited || hasLateHandler(candidate, incomplete) || a.hasUnseenCallee(candidate, incomplete)
+		isPending, pendingErr := a.checkPendingLoss(ctx, candidate)
+		err = cmp.Or(err, inheritedErr, pendingErr)
+		isUncertain := isInherited || isPending || hasLateHandler(candidate, incomplete) || a.hasUnseenCallee(candidate, incomplete)
 		if isUncertain && !candidate.IsProvisional() {
 			a.unexplained = append(a.unexplained, candidate.GetSymptom())
 		}

@@ -481,6 +481,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Merges kept new rollup replicas incomplete](merges-keep-rollups-incomplete.md)
 - [A 403 for a missing marker stopped cold writes with an unclear error](missing-marker-gets-403.md)
 - [A mistyped data directory discarded intact parts](mistyped-data-directory-discards-intact-parts.md)
+- [Pods that had moved to a late host were a loss of requests](move-to-late-host-is-a-cause.md)
 - [A node that missed the move of the cold tier wrote to the old location](moved-bucket-with-forgotten-node.md)
 - [Origins that had moved were reported as forgotten](moved-origins-are-reported-as-forgotten.md)
 - [A new agent wrote card numbers to its spool](new-agent-spools-unmasked-values.md)
