@@ -8,8 +8,8 @@ import (
 )
 
 // The digest of a converted payload identifies its batch, so the conversion of a request must never change. It omits
-// the elements null and [] of an array. The payload of such a request therefore ends with an amendment: a private field
-// with the exact conversion, the length of the bytes before the field, and amendmentSuffix.
+// the elements null and [] of a JSON array, and some spellings of Loki's metadata. The payload of such a request therefore
+// ends with an amendment: a private field with the exact conversion, the length of the bytes before the field, and amendmentSuffix.
 const (
 	amendmentField  = rejectionField - 1
 	amendmentSuffix = "\xff\x00epochstore amendment\x00\xff"

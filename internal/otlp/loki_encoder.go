@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -28,6 +29,10 @@ type lokiEncoder struct {
 	output  []byte
 	err     error
 
+	// Without isExact, the output is the identifying form, and needsAmendment tells whether the exact one differs.
+	isExact, needsAmendment bool
+	exactMetadata           []byte // Of the current entry.
+
 	labels          map[string]string // Of the current stream, without empty values.
 	streamRejection string
 	level           string
@@ -35,6 +40,29 @@ type lokiEncoder struct {
 	isGroupOpen            bool
 	pod                    string // From the structured metadata of the open group's entries.
 	groupStart, scopeStart int
+}
+
+// convertLokiPush returns the identifying form of body, with the exact one as its amendment if that differs.
+func convertLokiPush(
+	convert func([]byte, *lokiEncoder) ([]byte, error), body []byte, reserve func(sizeBytes int64) error,
+) ([]byte, error) {
+	encoder := lokiEncoder{reserve: reserve}
+	payload, err := convert(body, &encoder)
+	if err != nil || !encoder.needsAmendment {
+		return payload, err
+	}
+	exactPayload, err := convert(body, &lokiEncoder{reserve: reserve, isExact: true})
+	sizeBytes := len(payload) + len(exactPayload) + lokiFieldBytes
+	if errors.Is(err, errConversionTooLarge) || sizeBytes > MaxPayloadBytes {
+		return payload, nil // Release 0.5.0 accepts this request.
+	}
+	if err == nil && reserve != nil {
+		err = reserve(int64(sizeBytes))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return appendAmendment(payload, exactPayload), nil
 }
 
 // beginStream ends the current stream. If rejection is not empty, the entries of the new one are rejected.
@@ -141,10 +169,7 @@ func (e *lokiEncoder) addEntry(entry *lokiEntry) {
 		output = wire.AppendDelimitedField(output, logSeverityText, e.level)
 	}
 	output = appendTextValue(output, logBody, entry.line)
-	fields := findLokiFields(entry.metadata)
-	for _, pair := range entry.metadata {
-		output = appendLokiMetadata(output, pair, &fields)
-	}
+	output = e.appendMetadata(output, entry.metadata)
 	if entry.rejection != "" {
 		output = wire.AppendDelimitedField(output, rejectionField, entry.rejection)
 	}

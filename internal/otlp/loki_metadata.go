@@ -3,6 +3,7 @@ package otlp
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -20,12 +21,12 @@ func findLokiFields(metadata []lokiPair) (fields lokiFields) {
 		}
 	}
 	for _, pair := range metadata {
-		switch string(pair.name) {
-		case "trace_id", "traceID", "traceId", "traceid", "TraceId":
+		switch {
+		case isTraceIDName(pair.name):
 			if _, isValid := decodeHexID(pair.value, traceIDSize); isValid {
 				setField(&fields.traceID, pair, "trace_id")
 			}
-		case "span_id", "spanID", "spanId", "spanid", "SpanId":
+		case isSpanIDName(pair.name):
 			if _, isValid := decodeHexID(pair.value, spanIDSize); isValid {
 				setField(&fields.spanID, pair, "span_id")
 			}
@@ -46,6 +47,64 @@ func findLokiFields(metadata []lokiPair) (fields lokiFields) {
 	return fields
 }
 
+// appendMetadata appends the structured metadata of an entry in the form of e.
+func (e *lokiEncoder) appendMetadata(output []byte, metadata []lokiPair) []byte {
+	fields := findLokiFields(metadata)
+	appendExactForm := func(buffer []byte) []byte {
+		for _, pair := range metadata {
+			buffer = appendLokiMetadata(buffer, pair, &fields)
+		}
+		return buffer
+	}
+	if e.isExact || fields.traceID.name == nil && fields.spanID.name == nil && fields.level.name == nil { // Both forms are equal.
+		return appendExactForm(output)
+	}
+	start := len(output)
+	for _, pair := range metadata {
+		output = appendIdentifyingMetadata(output, pair)
+	}
+	if !e.needsAmendment {
+		e.exactMetadata = appendExactForm(e.exactMetadata[:0])
+		e.needsAmendment = !bytes.Equal(e.exactMetadata, output[start:])
+	}
+	return output
+}
+
+// appendIdentifyingMetadata is appendLokiMetadata as in release 0.5.0, where the last spelling of a field replaces the
+// others. Its bytes are part of the digest of a batch, and must never change.
+func appendIdentifyingMetadata(output []byte, pair lokiPair) []byte {
+	isShown := false
+	appendID := func(number, sizeBytes int, shownName string) {
+		if id, isValid := decodeHexID(pair.value, sizeBytes); isValid && len(pair.value) == 2*sizeBytes {
+			output, isShown = wire.AppendDelimitedField(output, number, id[:sizeBytes]), string(pair.name) == shownName
+		}
+	}
+	switch {
+	case isTraceIDName(pair.name):
+		appendID(logTraceID, traceIDSize, "trace_id")
+	case isSpanIDName(pair.name):
+		appendID(logSpanID, spanIDSize, "span_id")
+	case isLevel(pair.name, pair.value):
+		output, isShown = wire.AppendDelimitedField(output, logSeverityText, pair.value), isShownLevelName(pair.name)
+	}
+	if isShown {
+		return output
+	}
+	return appendTextAttribute(output, logAttributes, pair.name, pair.value)
+}
+
+func isTraceIDName(name []byte) bool {
+	return slices.Contains([]string{"trace_id", "traceID", "traceId", "traceid", "TraceId"}, string(name))
+}
+
+func isSpanIDName(name []byte) bool {
+	return slices.Contains([]string{"span_id", "spanID", "spanId", "spanid", "SpanId"}, string(name))
+}
+
+func isShownLevelName(name []byte) bool {
+	return string(name) == "detected_level" || string(name) == "severity_text"
+}
+
 // appendLokiMetadata appends an attribute, after the record field that it gives. It omits an attribute that LogQL shows
 // as such a field.
 func appendLokiMetadata(output []byte, pair lokiPair, fields *lokiFields) []byte {
@@ -62,9 +121,9 @@ func appendLokiMetadata(output []byte, pair lokiPair, fields *lokiFields) []byte
 		id, _ := decodeHexID(pair.value, spanIDSize)
 		output = wire.AppendDelimitedField(output, logSpanID, id[:spanIDSize])
 		isShown = string(pair.name) == "span_id" && !bytes.ContainsAny(pair.value, "ABCDEF")
-	case isSource(fields.level):
+	case bytes.Equal(fields.level.value, pair.value) && isLevel(pair.name, pair.value): // Equal spellings need no amendment.
 		output = wire.AppendDelimitedField(output, logSeverityText, pair.value)
-		isShown = string(pair.name) == "detected_level" || string(pair.name) == "severity_text"
+		isShown = isShownLevelName(pair.name)
 	case string(pair.name) == "detected_level" && fields.level.name != nil:
 		isShown = semconv.ParseLevel(fields.level.value).String() == string(pair.value)
 	}

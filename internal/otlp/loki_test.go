@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
@@ -197,5 +198,31 @@ func BenchmarkLokiConversion(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*lineCount), "ns/line")
 		})
+	}
+}
+
+// The digests are those of release 0.5.0.
+func TestLokiPushKeepsItsIdentifyingBytes(t *testing.T) {
+	const shortID, longID = "a3ce929d0e0e4736", "4bf92f3577b34da6a3ce929d0e0e4736"
+	for _, testCase := range []struct {
+		metadata       string
+		expectedDigest uint64
+		isAmended      bool
+	}{
+		{"trace_id " + longID + " spanID " + shortID + " user 7", 0x7623d815b61946a1, false},
+		{"level info detected_level info", 0x9c55a496ca897fb7, false},
+		{"trace_id " + shortID, 0x97b1cdcde067cb90, true},
+		{"trace_id " + strings.ToUpper(longID) + " span_id " + strings.ToUpper(shortID), 0x4437d147c3d475f0, true},
+		{"trace_id " + longID + " traceId " + shortID + shortID + " span_id " + longID, 0x9b0c4d28561d130a, true},
+		{"detected_level error level info", 0xaa7f317de2f9bf6b, true},
+		{"severity_text Warning detected_level warn", 0x9fdddb63db8b786, true},
+	} {
+		payload, err := otlp.SyntaxLokiProtobuf.Convert(model.Logs,
+			encodeLokiStream(`{app="a", level="debug"}`, 1700000000, 0, "line", 2, strings.Fields(testCase.metadata)...), nil, nil)
+		identifyingBytes := otlp.GetIdentifyingBytes(payload)
+		digest, isAmended := xxh3.Hash(identifyingBytes), len(identifyingBytes) < len(payload)
+		if err != nil || digest != testCase.expectedDigest || isAmended != testCase.isAmended {
+			t.Errorf("digest=%#x is_amended=%t error=%v, expected %+v", digest, isAmended, err, testCase)
+		}
 	}
 }

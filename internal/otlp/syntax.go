@@ -22,9 +22,9 @@ func (s Syntax) Convert(
 	case SyntaxJSON:
 		return ConvertJSONWithin(signal, body, reserve, unread)
 	case SyntaxLokiProtobuf:
-		return convertLokiProtobuf(body, &lokiEncoder{reserve: reserve})
+		return convertLokiPush(convertLokiProtobuf, body, reserve)
 	case SyntaxLokiJSON:
-		return convertLokiJSON(body, &lokiEncoder{reserve: reserve})
+		return convertLokiPush(convertLokiJSON, body, reserve)
 	default:
 		return body, nil
 	}

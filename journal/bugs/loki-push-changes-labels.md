@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** A stream keeps such labels. On a line, only a field with another value takes the name, so that counts by level equal those of the rollups. The encoder prefers the key that
 LogQL shows, and drops an attribute only if the field reproduces it. Epochs before cluster version 6 keep the old labels.
 
-**Cost.** A push with such metadata converts to other bytes than in 0.5.0, so a retry without an ID that reaches both releases is stored twice.
+**Cost.** A push with such metadata needs an [amendment](loki-retry-across-roll-is-stored-twice.md).
 
 **Test.** `testdata/sent_labels.txt`, `TestLokiMetadataIsStoredAsAFieldOrAnAttribute`.
