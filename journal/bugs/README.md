@@ -164,6 +164,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A compaction neither finished nor failed under load](compact-under-load.md)
 - [`admin compact` did not wait for the move of a late output](compaction-omits-late-output.md)
 - [Repeated compactions prevented every restore point](compactions-prevent-restore-points.md)
+- [`compare` changed its answer under a snapshot of 0.5.0](compare-changes-under-old-snapshot.md)
 - [Comparisons skipped long texts, numeric arrays and non-finite numbers](compare-skips-some-values.md)
 - [A complete erasure left values in reports](complete-erasure-leaves-value-in-report.md)
 - [A new pod on a lagging host added rows to a complete window](complete-window-ignores-lagging-source.md)
@@ -450,6 +451,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The copy of a Loki label escaped its rule](loki-label-copy-escapes-masking.md)
 - [One log line exhausted a node in LogQL](loki-one-line-exhausts-node.md)
 - [A pushed line was not found by its own labels](loki-push-changes-labels.md)
+- [An exact Loki retry across the roll was stored twice, or got 409](loki-retry-across-roll-is-stored-twice.md)
 - [A pushed trace ID of 64 bits linked no trace](loki-short-trace-id-links-nothing.md)
 - [A Loki tail omitted punctual lines after a pause](loki-tail-omits-lines-after-a-pause.md)
 - [A Loki tail omitted lines without `dropped_entries`](loki-tail-omits-lines-silently.md)

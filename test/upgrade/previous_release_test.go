@@ -33,9 +33,9 @@ type earlierRelease struct {
 }
 
 var (
-	release040 = earlierRelease{"445fe1f5", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`)}
+	release040 = earlierRelease{"445fe1f5", regexp.MustCompile(`/origins|/coverage|/services|/compare|/prometheus/|/investigations$`)}
 	release050 = earlierRelease{
-		"a33b9ddc", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`),
+		"a33b9ddc", regexp.MustCompile(`/origins|/coverage|/services|/compare|/prometheus/|/investigations$`),
 	}
 )
 
