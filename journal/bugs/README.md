@@ -733,6 +733,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Charts and evidence merged counters that differ only in their resource or scope](ui-counter-streams-of-one-process.md)
 - [The pages of Coverage lost or leaked their snapshot](ui-coverage-pages-lose-their-pin.md)
 - [A chart spread a burst over the idle time before it](ui-delta-without-interval.md)
+- [A draft moved to another tenant's incident, and a sent note was stored twice](ui-draft-crosses-tenants.md)
 - [The web UI showed 0/s for a busy service](ui-long-ranges-omit-newest-step.md)
 - [The web UI lost a typed note](ui-loses-typed-note.md)
 - [The explorer read `<>` as `<`](ui-not-equal-operator.md)

@@ -59,8 +59,14 @@ func TestSignInAndSnapshotRelease(t *testing.T) {
 		b.expectText(".error", "This link is invalid")
 	}
 
-	b.open("access")
-	b.submitForm("Sign in", map[string]string{"key": readKey})
+	for _, step := range []struct{ key, expectedDraft string }{{adminKey, ""}, {adminKey, "A draft"}, {readKey, ""}} {
+		b.open("access")
+		b.submitForm("Sign in", map[string]string{"key": step.key})
+		b.open("incidents/1")
+		b.waitUntil(fmt.Sprintf(`document.querySelector("[name=note]")?.value === %q`, step.expectedDraft))
+		b.typeText("note", "A draft")
+	}
+	b.open("snapshots")
 	b.expectText("header", "Tenant: payments")
 	cluster.Nodes[0].Kill()
 	b.followLink("nav a", "Alerts")

@@ -1,6 +1,7 @@
 package ui_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -43,6 +44,7 @@ func TestPeopleShareAnIncidentPage(t *testing.T) {
 	b.waitUntil(`window.exported?.includes("**Confirmed:** The canary")`)
 
 	testNoteDraft(b)
+	testEditDuringUpdate(b)
 	b.followLink("a", "Charts and evidence")
 	b.clickElement("summary", "Add to an incident")
 	b.submitForm("Add the report", map[string]string{"id": "1"})
@@ -72,4 +74,23 @@ func testNoteDraft(b *browser) {
 	b.expectText(".event", "Second line")
 	b.waitUntil(`[...document.querySelectorAll(".event")].filter((event) => event.innerText.includes(` + note + `)).length === 1`)
 	b.waitUntil(field + `.value === ""`)
+}
+
+func (b *browser) typeText(name, text string) {
+	b.t.Helper()
+	b.waitUntil(fmt.Sprintf(`%s && Object.assign(%[1]s, {value: %q}).dispatchEvent(new Event("input", {bubbles: true}))`,
+		formatLookup("[name="+name+"]", ""), text))
+}
+
+// testEditDuringUpdate checks that the form keeps only the edit, and not the note that was sent before it.
+func testEditDuringUpdate(b *browser) {
+	b.waitUntil(`(window.fetch = (url, options) => options?.method !== "PATCH" ? sendFetch(url, options) :
+		(window.fetch = sendFetch, new Promise((resolve) => { window.sendUpdate = () => resolve(sendFetch(url, options)); })))`)
+	b.typeText("note", "A slow note")
+	b.clickElement("button.primary", "Update")
+	b.typeText("confirmed_cause", "A later cause")
+	b.waitUntil(`window.sendUpdate && !sendUpdate()`)
+	b.expectText(".event", "A slow note")
+	b.waitUntil(`document.querySelector("[name=note]").value === "" &&
+		document.querySelector("[name=confirmed_cause]").value === "A later cause"`)
 }

@@ -18,6 +18,13 @@ function replaceTenant(link, tenant) {
   return buildLink(path, { ...Object.fromEntries(new URLSearchParams(search)), tenant });
 }
 
+/** @param {string} key It determines the tenant, which the drafts of the previous key do not name. Empty for none. */
+function setKey(key) {
+  if (key !== (sessionStorage.getItem(keyStorageName) ?? "")) discardDrafts();
+  if (key) sessionStorage.setItem(keyStorageName, key);
+  else sessionStorage.removeItem(keyStorageName);
+}
+
 /** @returns {Promise<Session>} */
 async function fetchSession() {
   try {
@@ -47,7 +54,7 @@ export async function finishSignIn() {
   const error = [parameters.get("error"), parameters.get("error_description")].filter(Boolean).join(": ");
   try {
     await sendOnce("ui/sign-in/finish", { body: { attempt, error, state: parameters.get("state"), code: parameters.get("code") } });
-    sessionStorage.removeItem(keyStorageName);
+    setKey("");
     localStorage.removeItem(signedOutStorageName);
     history.replaceState(null, "", `${location.pathname}#${next.slice(1)}`);
   } catch (cause) {
@@ -64,7 +71,7 @@ function createKeyCard(parameters) {
     createNote("The key stays in this browser tab and determines the tenant. Without keys, enter only a tenant."),
     createForm(fields, "Sign in", async ({ key, tenant }) => {
       await validateInput("session", { key, tenant });
-      sessionStorage.setItem(keyStorageName, key);
+      setKey(key);
       return replaceTenant(parameters.next, tenant);
     }));
 }

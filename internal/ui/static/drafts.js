@@ -1,4 +1,4 @@
-// The unsent values of forms, which a browser tab keeps through navigation and reloads until the user signs out.
+// The unsent values of forms, which a browser tab keeps through navigation and reloads until the user signs out or changes the key.
 
 const storagePrefix = "draft:";
 
@@ -8,7 +8,7 @@ const storagePrefix = "draft:";
  * Fills form with the draft of name, and saves each edit. Equal values keep their request ID, so that the server
  * recognizes a repeated submission.
  * @param {HTMLFormElement} form @param {string} name
- * @returns {{getRequestID: () => string, discardIfSent: (requestID: string) => void}}
+ * @returns {{save: () => Draft, discardSentValues: (sent: Draft) => void}} Values that were edited since stay.
  */
 export function attachDraft(form, name) {
   const storageName = storagePrefix + name;
@@ -17,19 +17,22 @@ export function attachDraft(form, name) {
   const saveDraft = () => {
     const values = Object.fromEntries([...new FormData(form)].map(([field, value]) => [field, String(value)]));
     const stored = loadDraft();
-    if (stored && JSON.stringify(stored.values) === JSON.stringify(values)) return stored.requestID;
+    if (stored && JSON.stringify(stored.values) === JSON.stringify(values)) return stored;
     const requestID = crypto.getRandomValues(new Uint32Array(3)).join("-");
     sessionStorage.setItem(storageName, JSON.stringify({ values, requestID }));
-    return requestID;
+    return { values, requestID };
   };
   for (const [field, value] of Object.entries(loadDraft()?.values ?? {})) {
     Object.assign(form.elements.namedItem(field) ?? {}, { value });
   }
   form.addEventListener("input", saveDraft);
   return {
-    getRequestID: saveDraft,
-    discardIfSent: (requestID) => {
-      if (loadDraft()?.requestID === requestID) sessionStorage.removeItem(storageName);
+    save: saveDraft,
+    discardSentValues: (sent) => {
+      const stored = loadDraft();
+      const entries = Object.entries(stored?.values ?? {}).filter(([field, value]) => value !== sent.values[field]);
+      if (entries.length === 0) sessionStorage.removeItem(storageName);
+      else sessionStorage.setItem(storageName, JSON.stringify({ ...stored, values: Object.fromEntries(entries) }));
     },
   };
 }

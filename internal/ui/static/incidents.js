@@ -31,11 +31,11 @@ function createUpdateForm(fields, submitLabel, fixedValues) {
     const { id, author = localStorage.getItem(authorStorageName) ?? "", ...changes } = { ...fixedValues, ...values };
     if (!Object.values(changes).some(Boolean)) throw new InputError({ [id ? "note" : "title"]: "Enter a text." });
     localStorage.setItem(authorStorageName, author);
-    const requestID = draft.getRequestID();
+    const sent = draft.save();
     const response = await sendRequest(id ? `api/v1/incidents/${encodeURIComponent(id)}` : "api/v1/incidents",
-      { method: id ? "PATCH" : "POST", body: { ...changes, author, request_id: requestID } });
+      { method: id ? "PATCH" : "POST", body: { ...changes, author, request_id: sent.requestID } });
     const incident = await response.json();
-    draft.discardIfSent(requestID);
+    draft.discardSentValues(sent);
     return buildLink(`incidents/${incident.id}`);
   });
   const draft = attachDraft(form, JSON.stringify([getTenant(), submitLabel, fixedValues]));
