@@ -40,7 +40,7 @@ const (
 	// ColumnCommitEpoch is an Int in rewritten parts: the first pinned epoch that includes the row. All pinned epochs
 	// include a row without it.
 	ColumnCommitEpoch = "commit_epoch"
-	// Int, logs only: it ascends over the records of a batch that have the same time.
+	// Int, logs only: it ascends over the records of a batch that have the same time, and over the batches of an ordered stream.
 	ColumnOrdinal = "ordinal"
 	ColumnFlags   = "flags" // Int.
 	ColumnExtra   = "extra" // Bytes, the record's protobuf fields that have no column: events, links, exemplars, etc.

@@ -26,12 +26,6 @@ func checkQuery(t *testing.T, logLines, text, expected string) error {
 	return nil
 }
 
-// The rows of two batches both have the ordinal 0.
-func TestLinesOfOneTimeInTwoBatchesKeepTheirOrder(t *testing.T) {
-	knownbugtest.ExpectFailure(t, "logql_reorders_lines_of_one_time", checkQuery(t, "1 | started\n1 | finished",
-		"{}", "1 | started\n1 | finished"))
-}
-
 func TestPushedUnknownServiceIsFoundByItsLabel(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "logql_replaces_unknown_service", checkQuery(t,
 		"1 service=unknown_service:java resource.service_name=unknown_service:java resource.k8s.pod.name=cart-0 | line",

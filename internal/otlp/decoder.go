@@ -55,6 +55,8 @@ type decoder struct {
 	ordinal      int64           // Of the last log row.
 	ordinalTime  int64           // Of the last log row.
 	nextOrdinals map[int64]int64 // By the times of the earlier log rows.
+
+	hasLogRowInScope bool // The current scope group has a valid log record.
 	scratch      []byte
 
 	metric      metricState
@@ -357,6 +359,7 @@ func (d *decoder) decodeScopeGroup(group []byte) {
 	}
 	d.validateMessage(scopeSchema, scope, 0)
 	d.origin, d.hasOrigin = block.AppendOriginScope(d.origin, scope, schemaURL), false
+	d.hasLogRowInScope = false
 	isRejected, itemCount := d.isRejected, d.itemCount
 	for message := wire.NewMessage(group); d.err == nil && message.Next(); {
 		if message.Tag != tagChild {

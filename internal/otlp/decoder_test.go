@@ -134,8 +134,8 @@ func TestLogTimeFallsBackToObservedThenReceiveTime(t *testing.T) {
 		t.Errorf("batch = %+v with times %v", batch, times)
 	}
 	ordinals := batch.Records.ToBlock().FindColumn(block.ColumnOrdinal, block.Int).ExpandInts(0, 4)
-	if !slices.Equal(ordinals, []int64{0, 0, 1, 2}) {
-		t.Errorf("ordinals = %v, expected [0 0 1 2]", ordinals)
+	if !slices.Equal(ordinals, []int64{1_800_000_050e9, 0, 1, 2}) {
+		t.Errorf("ordinals = %v, expected the receive time, 0, 1 and 2", ordinals)
 	}
 }
 

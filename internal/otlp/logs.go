@@ -103,6 +103,9 @@ func (d *decoder) selectLogTime(sentTime, observedTime int64) int64 {
 }
 
 // writeOrdinal orders the rows with one time by their position. Before decoder version 5, another time reset the count.
+//
+// Since that version, the first time of a scope group counts from the receive time. In a stream that is sent in order,
+// no other time can have rows in an earlier batch, and most rows still need no ordinal.
 func (d *decoder) writeOrdinal(timeNanos int64) {
 	const maxTimeCount, maxReusedTimeCount = 1 << 14, 1 << 10
 	if d.validCount == 1 {
@@ -111,6 +114,8 @@ func (d *decoder) writeOrdinal(timeNanos int64) {
 		}
 		clear(d.nextOrdinals)
 	}
+	// No earlier row of this batch or of an earlier one has a greater ordinal, since each has taken over a nanosecond.
+	greatestOrdinal := max(d.options.ReceiveTime, 0) + int64(d.validCount-1)
 	switch {
 	case d.validCount > 1 && timeNanos == d.ordinalTime:
 		d.ordinal++
@@ -120,8 +125,12 @@ func (d *decoder) writeOrdinal(timeNanos int64) {
 		d.nextOrdinals[d.ordinalTime] = d.ordinal + 1
 		d.ordinal = d.nextOrdinals[timeNanos]
 	default:
-		d.ordinal = int64(d.validCount - 1) // No earlier row has a greater one.
+		d.ordinal = greatestOrdinal
 	}
+	if d.options.Version >= 5 && !d.hasLogRowInScope && timeNanos != d.options.ReceiveTime {
+		d.ordinal = greatestOrdinal
+	}
+	d.hasLogRowInScope = true
 	if d.ordinalTime = timeNanos; d.ordinal > 0 {
 		d.writeInt(block.FieldOrdinal, d.ordinal)
 	}

@@ -29,7 +29,7 @@ func searchDecodings(ctx context.Context, payload Payload, find rowFinder) (stor
 		olderRows := records.Records.ToBlock()
 		if records.Release(); rows == nil {
 			rowCount = olderRows.RowCount
-		} else if olderRows.RowCount == 0 || reflect.DeepEqual(olderRows, rows) {
+		} else if olderRows.RowCount == 0 || reflect.DeepEqual(removeOrdinals(olderRows), removeOrdinals(rows)) {
 			continue
 		}
 		rows = olderRows
@@ -43,6 +43,11 @@ func searchDecodings(ctx context.Context, payload Payload, find rowFinder) (stor
 		}
 	}
 	return storedRows, nil
+}
+
+// removeOrdinals returns rows without the column that no search compares.
+func removeOrdinals(rows *block.Block) *block.Block {
+	return rows.Project(func(name string) bool { return name != block.ColumnOrdinal })
 }
 
 func listRowIndexes(rowCount int) []uint32 {
