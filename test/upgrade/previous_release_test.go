@@ -33,7 +33,7 @@ type earlierRelease struct {
 }
 
 var (
-	release040 = earlierRelease{"445fe1f5", regexp.MustCompile(`/origins|/coverage|/services|/compare|/prometheus/|/investigations$`)}
+	release040 = earlierRelease{"445fe1f5", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`)}
 	release050 = earlierRelease{
 		"a33b9ddc", regexp.MustCompile(`/origins|/coverage|/services|/compare|/prometheus/|/investigations$`),
 	}
@@ -165,7 +165,12 @@ func listPinnedReads(snapshot string) []read {
 func (c *mixedCluster) checkSnapshots(nodeIndex int) {
 	snapshot, err := c.clients[nodeIndex].CreateSnapshot(c.t.Context(), c.commitTokens...)
 	requireSuccess(c.t, err)
-	for _, pinnedRead := range listPinnedReads(snapshot.ID) {
+	pinnedReads := listPinnedReads(snapshot.ID)
+	if c.previous != release040 { // That has no comparisons.
+		pinnedReads = append(pinnedReads, read{Method: http.MethodPost, Path: "/api/v1/compare", Request: fmt.Appendf(nil,
+			`{"snapshot": %q, "signal": "logs", "selection": {"filter": [{"field": "service", "op": "=", "value": "sender-0"}]}}`, snapshot.ID)})
+	}
+	for _, pinnedRead := range pinnedReads {
 		pinnedRead.Response, err = pinnedRead.send(c.t, c.clients[nodeIndex])
 		requireSuccess(c.t, err)
 		c.pinnedReads[snapshot.ID] = append(c.pinnedReads[snapshot.ID], pinnedRead)

@@ -77,7 +77,6 @@ func listReinterpretedReads(snapshot string) []read {
 		buildRead("/api/v1/export?format=csv", "metrics", `, "group_by": ["scope"], "aggregates": [{"op": "count"}]`),
 		buildRead("/api/v1/export?format=parquet", "logs", ""),
 		buildRead("/api/v1/export?format=jsonl", "traces", ""),
-		buildRead("/api/v1/compare", "traces", `, "selection": {"filter": [{"field": "status", "op": "=", "value": "error"}]}`),
 		{Method: http.MethodGet, Path: "/jaeger/api/traces?service=" + reinterpretedService + "&snapshot=" + snapshot},
 		{Method: http.MethodGet, Path: "/loki/api/v1/query_range?snapshot=" + snapshot + "&query=" +
 			url.QueryEscape(fmt.Sprintf("{service_name=%q}", reinterpretedService))},
