@@ -29,7 +29,7 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. Open bugs break P63 and 
 7. Investigations recover slowly after the return of a zone under load.
 
 These have no attempt in code yet: the four `investigation_` bugs `drained_node`, `first_limit`, `figure_of_larger_pod` and `late_onset`, `shortest_retention_cuts_baseline`, `incomplete_samples_stay_low`,
-both `logql_` bugs, `refusals_hold_only_five_minutes`, `lost_backfill_reads_estimated` and `zone_swap_stalls_majority`.
+`refusals_hold_only_five_minutes`, `lost_backfill_reads_estimated` and `zone_swap_stalls_majority`.
 
 ## Independent testing
 

@@ -37,7 +37,7 @@ func (p *program) newCountPipeline(ctx context.Context) *pipeline {
 		}
 	}
 	for _, matcher := range p.log.Matchers {
-		if matcher.Name != labelService {
+		if matcher.Name != labelService || NamesUnknownService(matcher) {
 			return nil
 		}
 	}

@@ -26,8 +26,8 @@ func checkQuery(t *testing.T, logLines, text, expected string) error {
 	return nil
 }
 
-func TestPushedUnknownServiceIsFoundByItsLabel(t *testing.T) {
+func TestPushedUnknownServiceKeepsItsLabel(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "logql_replaces_unknown_service", checkQuery(t,
 		"1 service=unknown_service:java resource.service_name=unknown_service:java resource.k8s.pod.name=cart-0 | line",
-		`{service_name="unknown_service:java"}`, "1 | line"))
+		`sum by (service_name) (count_over_time({} [10s]))`, `{service_name="unknown_service:java"} 1 _ _`))
 }

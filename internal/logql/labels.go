@@ -24,6 +24,8 @@ const (
 
 	// collisionSuffix follows the name of a label that would otherwise hide a stream label or a record field.
 	collisionSuffix = "_extracted"
+	// labelSentService has the pushed labelService of a stream whose origin has another service.
+	labelSentService = labelService + collisionSuffix
 	// maxCollisionCount is the most suffixes of a name. A label that would need more is absent.
 	maxCollisionCount = 16
 	// maxNameBytes bounds a flattened name, which repeats the keys of all enclosing maps. A longer one is absent.

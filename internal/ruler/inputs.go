@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
@@ -63,7 +64,7 @@ func listSelectedServices(selector rulefile.Selector) []string {
 	if selector.Signal == model.Metrics {
 		return promquery.ListJobServices(selector.GetRequiredValue(jobLabel))
 	}
-	if service := selector.GetRequiredValue(serviceLabel); service != "" {
+	if service := selector.GetRequiredValue(serviceLabel); service != "" && !slices.ContainsFunc(selector.Matchers, logql.NamesUnknownService) {
 		return []string{service}
 	}
 	return nil

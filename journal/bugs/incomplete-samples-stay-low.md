@@ -11,4 +11,7 @@ Known from the design journal.
 **Fix.** Partial: no alert resolves by such samples, because they are recomputed first. Storing the correction was not built. Of two samples of one time the greater counts, so it would correct sums, but not ratios or minima,
 and a series that should be absent cannot be removed. That needs a revision in each sample.
 
+**Experiment.** A row one nanosecond after the sample can be that revision. PromQL then read a correction from 90 to 40, and a marker removed a sample. But native aggregates read both rows,
+and gave a sum of 130 and a count of 2, so each correction would make them wrong. The recomputation and its state were therefore not built. Native reads and exports would first have to hide a replaced row.
+
 **Test.** `TestIncompleteRecordedSamplesResolveNoAlert` has the expected failure.

@@ -8,6 +8,11 @@ Status: open
 
 **Cause.** The label is the service of the origin, which is then the pod's workload.
 
-**Fix.** Not attempted. Pruning and the counts from rollups rely on the label being the stored service.
+**Fix.** Partial. From cluster version 6, a matcher that names `unknown_service` also applies to the pushed value.
 
-**Test.** `TestPushedUnknownServiceIsFoundByItsLabel`, expected to fail.
+**Open.** Results and label filters still have the workload. Counts by `service_name` come from rollups, which know only the stored service, so another label would differ between them and a scan.
+Storing the pushed name as the service would separate a pod's logs from its spans in investigations.
+
+**Cost.** Such a matcher opens the parts of all services and uses no rollups, and its rule waits for all services.
+
+**Test.** `testdata/unknown_service.txt`, seen failing. `TestPushedUnknownServiceKeepsItsLabel` is expected to fail.

@@ -12,7 +12,7 @@ Found by an independent model tester.
 reaches the previous evaluation, so the warning appears only when a series is missing. The series itself is still absent. Evaluating earlier
 would give samples that lack data. Repeating the last sample would change `sum_over_time` and `count_over_time`. A longer lookback for
 recorded series near the newest epoch would show it, but needs a lookback for each series in every path of the PromQL engine, and was not
-tried.
+tried. Adding the previous samples in the API instead would make a read differ from its repetition under the same snapshot, because no epoch has the schedule of the rules.
 
 **Limit.** A query that names a snapshot has no warning, since that depends on the present. Nor has a selector in a subquery, or a group
 that is more than `max_wait` and a minute behind.
