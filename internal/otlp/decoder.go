@@ -57,7 +57,7 @@ type decoder struct {
 	nextOrdinals map[int64]int64 // By the times of the earlier log rows.
 
 	hasLogRowInScope bool // The current scope group has a valid log record.
-	scratch      []byte
+	scratch          []byte
 
 	metric      metricState
 	remoteWrite remoteWriteState
