@@ -85,7 +85,7 @@ func TestLokiAndJaegerAnswerAlikeOnEveryNodeAndTier(t *testing.T) {
 		{"/jaeger/api/services/db/operations?", "data", `["handle"]`},
 		{"/jaeger/api/traces/abc?", "data.0.spans.#", "12"},
 		{"/jaeger/api/v3/traces/abc?", "result.resourceSpans.#.scopeSpans.0.spans.#", "[3,3,3,3]"},
-		{fmt.Sprintf("/jaeger/api/traces?service=db&tag=age:2&start=%d", start.UnixMicro()), "data.#.spans.#", "[4]"},
+		{fmt.Sprintf("/jaeger/api/traces?service=db&tag=age:2&start=%d", start.UnixMicro()), "data.#.spans.#", "[12]"},
 		{fmt.Sprintf("/jaeger/api/dependencies?lookback=%d", now.Sub(start).Milliseconds()),
 			"data.#.callCount", "[6,5]"},
 	}
