@@ -31,7 +31,8 @@ type alert struct {
 	FiredAt             int64 `cbor:",omitempty"`
 	ResolvedAt          int64 `cbor:",omitempty"`
 	KeepFiringSince     int64 `cbor:",omitempty"`
-	// The condition was true at LastTrueAt, and has been false since FirstFalseAt.
+	// A query has returned the labels at LastTrueAt, which tells an erasure whether they can be from unmasked rows.
+	// The condition has been false since FirstFalseAt.
 	LastTrueAt   int64
 	FirstFalseAt int64    `cbor:",omitempty"`
 	WaitingFor   []string `cbor:",omitempty"` // The late origins that keep the state.
@@ -90,7 +91,7 @@ func advanceAlerts(
 		}
 	}
 	for key, current := range active {
-		current.ActiveAt, current.LastTrueAt = timeMillis, timeMillis
+		current.ActiveAt, current.LastTrueAt = timeMillis, cmp.Or(current.LastTrueAt, timeMillis)
 		earlier := cmp.Or(byLabels[key], current)
 		current.ActiveAt, current.IncompleteTimes = earlier.ActiveAt, earlier.IncompleteTimes
 		current.Fingerprints = joinFingerprints(current.Fingerprints, earlier.Fingerprints)
@@ -102,13 +103,12 @@ func advanceAlerts(
 		}
 		byLabels[key] = current
 	}
-	unresolved := slices.Collect(maps.Values(byLabels))
-	for _, current := range unresolved {
-		if current.LastTrueAt != timeMillis {
+	for key, current := range byLabels {
+		if active[key] == nil {
 			current.FirstFalseAt = cmp.Or(current.FirstFalseAt, timeMillis)
 		}
 	}
-	holdAlerts(unresolved)
+	holdAlerts(slices.Collect(maps.Values(byLabels)))
 	for key, current := range byLabels {
 		if current.FirstFalseAt != 0 && len(current.WaitingFor) == 0 {
 			current.endCondition(time.Duration(rule.KeepFiringFor), timeMillis)

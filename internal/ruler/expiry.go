@@ -86,7 +86,10 @@ func (p expiryProjection) projectPresence(ctx context.Context, active map[string
 		if key := formatAlertKey(earlier); active[key] != nil {
 			active[key].TrueUntil = max(active[key].TrueUntil, earlier.TrueUntil)
 		} else if p.isDecided(earlier.TrueUntil) {
-			active[key] = &alert{Labels: earlier.Labels, Annotations: earlier.Annotations, Value: earlier.Value, TrueUntil: earlier.TrueUntil}
+			active[key] = &alert{
+				Labels: earlier.Labels, Annotations: earlier.Annotations, Value: earlier.Value,
+				LastTrueAt: earlier.LastTrueAt, TrueUntil: earlier.TrueUntil,
+			}
 		}
 	}
 	return active

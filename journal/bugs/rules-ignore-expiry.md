@@ -13,6 +13,7 @@ rejected: with a range of 30 days and a retention of 14, each would stay for 16 
 
 A condition that further records can change in only one direction is also evaluated at a later time: the present one plus the range minus the retention. That reads a subset of the records of each evaluation
 until then, so a true presence or a false absence is proven for all of them. The state keeps only that time, and no expired record. No proven result can lose a page or keep a false alert.
+Such an alert keeps the time of its last real result, or a limited erasure would take its labels for those of masked rows (`TestLimitedErasureMasksAProjectedAlert`, seen failing).
 
 **Open.** Other conditions follow the remaining records. An average or a comparison of two series needs the expired values, which retention has to delete. Records that expired before the
 rule's first evaluation are the same data as none.
@@ -27,7 +28,7 @@ evaluation was repeated, and the alert was held in the same way if that was fals
 
 The syntax does not show whether a series had records in the expired times, so even a delay of `absent_over_time` alone postpones true pages.
 
-**Cost.** A second query in each evaluation of such a rule, while a presence is true or an absence is false. Two optional fields in the state, which a node of 0.5.0 drops.
+**Cost.** A second query in each evaluation of such a rule, while a presence is true or an absence is false. Two optional fields in the state, which a node of 0.5.0 drops. The labels of such an alert outlive their rows until its range has passed.
 
 **Test.** `TestExpiryChangesNoAlertOnAPresence`, seen failing on real processes, and `TestMonotonicity`. `TestExpiryFiresNoAlertOnAnAbsence` has the expected failure, and `TestRangeIntoExpiredTimesIsIncomplete` covers the mark. `TestSpikeFiresAlthoughItsBaselineExceedsTheRetention` and
 `TestBacklogResolvesAnAlertWhoseBaselineExceedsTheRetention` have the counterexamples, and were seen failing with the attempt.

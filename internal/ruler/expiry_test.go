@@ -1,0 +1,35 @@
+package ruler
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/rules"
+
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
+	"github.com/epochstore/epochstore/internal/wire"
+)
+
+// The erasure has masked the rows at 2 s, so the query of the evaluation at 3 s no longer returns the labels.
+func TestLimitedErasureMasksAProjectedAlert(t *testing.T) {
+	current := parseRuleSet(t, time.Unix(0, 0),
+		"groups: [{name: a, rules: [{alert: A, expr: 'count_over_time(m[3d]) > 0', for: 2s}]}]").groups[0]
+	e := &evaluation{group: current, time: time.Unix(3, 0)}
+	e.snapshot.RetainedFrom[model.Metrics] = 1
+	previous := []alert{{Labels: map[string]string{"merchant": "merchant-11"}, ActiveAt: 1000, LastTrueAt: 1000, TrueUntil: 3000}}
+	active := expiryProjection{evaluation: e, rule: current.Rules[0], direction: 1}.projectPresence(t.Context(), nil, previous)
+	alerts := advanceAlerts(current.Rules[0], previous, active, e.time.UnixMilli(), func([]*alert) {})
+	if len(alerts) != 1 || alerts[0].getState() != rules.StateFiring || alerts[0].FirstFalseAt != 0 {
+		t.Fatalf("alerts=%+v, expected one that is true and fires", alerts)
+	}
+	masker, _ := redact.Compile([]redact.Rule{{Attribute: "merchant"}}, []byte("key"))
+	masker = masker.WithQuotedValues([]string{"merchant-11"}).WithScope(redact.Scope{
+		Services: []string{"checkout"}, UnmaskedUntil: 2e9, HasAllValues: true,
+	})
+	data, _, err := MaskState(masker, wire.Marshal(groupState{Time: 3000, Rules: []ruleState{{Alerts: alerts}}}), false)
+	if err != nil || bytes.Contains(data, []byte("merchant-11")) {
+		t.Errorf("MaskState returned %q and error=%v, expected no value", data, err)
+	}
+}
