@@ -48,8 +48,8 @@ func TestNodeWithStaleCatalogRefusesARevokedToken(t *testing.T) {
 		"revoked read":               {ScopeRead, staleRevocations{isRevoked: true}, model.CodeUnauthenticated},
 		"revoked admin":              {ScopeAdmin, staleRevocations{isRevoked: true}, model.CodeUnauthenticated},
 		"read without the catalog":   {ScopeRead, staleRevocations{waitError: errNoQuorum}, model.CodeUnavailable},
-		"admin without the catalog":  {ScopeAdmin, staleRevocations{waitError: errNoQuorum}, ""},
-		"ingest without the catalog": {ScopeIngest, staleRevocations{waitError: errNoQuorum}, ""},
+		"admin without the catalog":  {ScopeAdmin, staleRevocations{waitError: errNoQuorum}, model.CodeUnavailable},
+		"ingest without the catalog": {ScopeIngest, staleRevocations{waitError: errNoQuorum}, model.CodeUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			users.Revocations = &testCase.revocations
@@ -63,10 +63,20 @@ func TestNodeWithStaleCatalogRefusesARevokedToken(t *testing.T) {
 			}
 		})
 	}
-	users.Revocations = &staleRevocations{isRevoked: true, waitError: errNoQuorum}
+	authorizeRecovery := func(revocations staleRevocations) error {
+		users.Revocations = &revocations
+		_, err := router.WithStaleRevocations().authorize(httptest.NewRequestWithContext(t.Context(), http.MethodGet, echoURL, nil), token, ScopeAdmin)
+		return err
+	}
+	if err := authorizeRecovery(staleRevocations{waitError: errNoQuorum}); err != nil {
+		t.Errorf("a valid token cannot recover the catalog: %v", err)
+	}
+	if authorizeRecovery(staleRevocations{isRevoked: true}) == nil {
+		t.Error("a revoked token can use a route of recovery while the catalog is available")
+	}
 	var violation error
-	if users.ConfirmToken(t.Context(), token, ScopeAdmin) == nil {
-		violation = errors.New("a revoked token has scope=admin while the catalog is unavailable")
+	if authorizeRecovery(staleRevocations{isRevoked: true, waitError: errNoQuorum}) == nil {
+		violation = errors.New("a revoked token can use a route of recovery while the catalog is unavailable")
 	}
 	knownbugtest.ExpectFailure(t, "revoked_token_works_without_catalog", violation)
 }

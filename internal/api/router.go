@@ -68,6 +68,8 @@ type Router struct {
 	overdueReads   *admission.Semaphore
 	readKind       catalog.ReadKind
 	hasAuditedText bool
+	// acceptsStaleRevocations is that of auth.Users.ConfirmToken.
+	acceptsStaleRevocations bool
 }
 
 // NewRouter returns a Router that serves only /ready.
@@ -96,6 +98,14 @@ func NewRouter(options Options) *Router {
 func (r *Router) WithReadKind(kind catalog.ReadKind) *Router {
 	view := *r
 	view.readKind = kind
+	return &view
+}
+
+// WithStaleRevocations returns a view of r whose routes accept a user's token while the catalog, which has the
+// sign-outs, is unavailable. It is only for those that an operator needs to end that state.
+func (r *Router) WithStaleRevocations() *Router {
+	view := *r
+	view.acceptsStaleRevocations = true
 	return &view
 }
 
@@ -235,7 +245,7 @@ func (r *Router) authorize(request *http.Request, secret string, scope auth.Scop
 	}
 	principal, err := r.Authenticate(request.Context(), secret, request.Header.Get("X-Scope-Orgid"), scope)
 	if err == nil && principal.Kind == auth.KindUser {
-		err = r.options.Users.ConfirmToken(request.Context(), secret, scope)
+		err = r.options.Users.ConfirmToken(request.Context(), secret, r.acceptsStaleRevocations)
 	}
 	return principal, err
 }

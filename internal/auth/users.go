@@ -63,6 +63,8 @@ type Users struct {
 // Revocations is the tokens of the users who have signed out, on any node.
 type Revocations interface {
 	RevokeToken(ctx context.Context, user openid.User) error
+	// RevokeOnPeer returns nil once Users.RevokeToken has succeeded on another node.
+	RevokeOnPeer(ctx context.Context, token string) error
 	IsTokenRevoked(user openid.User) bool
 	// WaitForRevocations returns nil once IsTokenRevoked knows every RevokeToken that has succeeded before the call.
 	WaitForRevocations(ctx context.Context) error
@@ -78,34 +80,47 @@ func (u *Users) Verify(ctx context.Context, token string) (openid.User, error) {
 }
 
 // ConfirmToken repeats Verify once this node has all revocations, which it can lack after a start or a partition.
-// Only ScopeRead fails without the catalog: an operator must be able to recover that, and ingest continues meanwhile.
-func (u *Users) ConfirmToken(ctx context.Context, token string, scope Scope) error {
+// With acceptsStaleRevocations, it goes by the known ones if the catalog does not answer soon.
+func (u *Users) ConfirmToken(ctx context.Context, token string, acceptsStaleRevocations bool) error {
 	if u.Revocations == nil {
 		return nil
 	}
 	waitContext := ctx
-	if scope != ScopeRead {
+	if acceptsStaleRevocations {
 		const timeout = 2 * time.Second
 		var cancel context.CancelFunc
 		waitContext, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	if err := u.Revocations.WaitForRevocations(waitContext); err != nil && scope == ScopeRead {
+	if err := u.Revocations.WaitForRevocations(waitContext); err != nil && !acceptsStaleRevocations {
 		return fmt.Errorf("this node cannot check whether the token is revoked: %w", err)
 	}
 	_, err := u.Verify(ctx, token)
 	return err
 }
 
-// RevokeToken makes all nodes refuse the token for which Verify has returned user. One without a grant has no use.
-func (u *Users) RevokeToken(ctx context.Context, user openid.User) error {
+// SignOut is RevokeToken. If this node lacks the provider's keys, it asks the others, which can still accept token.
+func (u *Users) SignOut(ctx context.Context, token string) (openid.User, error) {
 	const timeout = 10 * time.Second
-	if isMember := u.CheckMembership(user) == nil; !isMember || u.Revocations == nil {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
-	return u.Revocations.RevokeToken(ctx, user)
+	if _, err := u.Provider.Verify(ctx, token); model.HasCode(err, model.CodeUnavailable) && u.Revocations != nil {
+		return openid.User{}, u.Revocations.RevokeOnPeer(ctx, token)
+	}
+	return u.RevokeToken(ctx, token)
+}
+
+// RevokeToken makes all nodes refuse token. One that is invalid or has no grant needs no revocation.
+func (u *Users) RevokeToken(ctx context.Context, token string) (openid.User, error) {
+	user, err := u.Provider.Verify(ctx, token) // An earlier revocation need not have reached all nodes yet.
+	switch {
+	case model.HasCode(err, model.CodeUnauthenticated):
+		return user, nil
+	case err != nil || u.CheckMembership(user) != nil || u.Revocations == nil:
+		return user, err
+	default:
+		return user, u.Revocations.RevokeToken(ctx, user)
+	}
 }
 
 // NewUsers returns nil if options names no issuer.

@@ -26,6 +26,8 @@ type BackupMetadata struct {
 
 	Redactions map[string]*Redaction `cbor:",omitempty"`
 
+	RevokedTokens []RevokedToken `cbor:",omitempty"` // Empty before model.Version060.
+
 	ErasedTimes    ErasedTimes `cbor:",omitempty"`
 	HasErasedTimes bool        `cbor:",omitempty"` // False before model.Version060.
 }
@@ -43,7 +45,7 @@ func (s *scalars) getBackupMetadata() BackupMetadata {
 		Sharding: Sharding{s.Cluster.ShardCount, s.Backups.Point.Time}, FormerShardings: s.FormerShardings,
 		ExpiredThrough: s.ExpiredThrough, ExpiredTimes: s.listExpiredTimes(), UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
 		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, UnleasedSpreadTime: s.UnleasedSpreadTime, RuleFiles: s.RuleFiles,
-		Erasures: s.listInterruptedErasures(), Redactions: s.Redactions, LostIndexes: s.LostIndexes,
+		Erasures: s.listInterruptedErasures(), Redactions: s.Redactions, LostIndexes: s.LostIndexes, RevokedTokens: s.RevokedTokens,
 	}
 	if s.ClusterVersion >= model.Version060 {
 		metadata.ErasedTimes, metadata.HasErasedTimes = s.listErasedTimes(), true
@@ -61,6 +63,7 @@ func (c *contents) getImportTime() int64 {
 func (c *contents) importMetadata(metadata *BackupMetadata) {
 	c.importRuleFiles(metadata.RuleFiles)
 	c.importRedactions(metadata.Redactions)
+	c.importRevokedTokens(metadata.RevokedTokens)
 	c.Erasures = slices.Concat(metadata.Erasures, c.Erasures)
 	importTime := c.getImportTime()
 	// Nothing tells when the source cluster ended, or whether its senders will resend all that it has lost.

@@ -9,9 +9,10 @@ import (
 // LaterRules is what commands that a recovery has lost have changed of the rules, according to a backup of the lost
 // nodes.
 type LaterRules struct {
-	Redactions   map[string]*Redaction `cbor:",omitempty"` // Only those that have changed.
-	HasRuleFiles bool                  `cbor:",omitempty"`
-	RuleFiles    []RuleFile            `cbor:",omitempty"` // With HasRuleFiles, all.
+	Redactions    map[string]*Redaction `cbor:",omitempty"` // Only those that have changed.
+	HasRuleFiles  bool                  `cbor:",omitempty"`
+	RuleFiles     []RuleFile            `cbor:",omitempty"` // With HasRuleFiles, all.
+	RevokedTokens []RevokedToken        `cbor:",omitempty"`
 }
 
 // FindLaterRules returns what is later than s in the metadata of a backup of the same cluster. It returns nil before
@@ -20,7 +21,7 @@ func (s *State) FindLaterRules(metadata *BackupMetadata) *LaterRules {
 	if s.GetClusterVersion() < model.Version060 {
 		return nil
 	}
-	rules := &LaterRules{Redactions: maps.Clone(metadata.Redactions)}
+	rules := &LaterRules{Redactions: maps.Clone(metadata.Redactions), RevokedTokens: metadata.RevokedTokens}
 	maps.DeleteFunc(rules.Redactions, func(_ string, redaction *Redaction) bool {
 		return redaction.Revision <= s.GetIndex()
 	})
@@ -35,7 +36,7 @@ func (c *contents) applyLaterRules(rules *LaterRules) {
 	if rules == nil {
 		return
 	}
-	if rules.HasRuleFiles {
+	if c.importRevokedTokens(rules.RevokedTokens); rules.HasRuleFiles {
 		c.RuleFiles = rules.RuleFiles
 	}
 	redactions := map[string]*Redaction{}

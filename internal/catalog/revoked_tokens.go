@@ -28,6 +28,14 @@ func (c *contents) revokeToken(token RevokedToken) error {
 	return nil
 }
 
+// importRevokedTokens adds those of a backup. The next revokeToken drops the expired ones.
+func (c *contents) importRevokedTokens(tokens []RevokedToken) {
+	if len(tokens) > 0 {
+		c.RevokedTokens = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(c.RevokedTokens, tokens)),
+			func(a, b RevokedToken) int { return slices.Compare(a.Digest[:], b.Digest[:]) }))
+	}
+}
+
 func findRevokedToken(tokens []RevokedToken, digest [sha256.Size]byte) (index int, exists bool) {
 	return slices.BinarySearchFunc(tokens, digest, func(token RevokedToken, digest [sha256.Size]byte) int {
 		return slices.Compare(token.Digest[:], digest[:])

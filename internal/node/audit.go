@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/audit"
 )
 
@@ -14,6 +15,9 @@ const (
 	minAuditQueueBytes = 4 << 20
 	maxAuditQueueBytes = 256 << 20
 	auditFlushTimeout  = time.Second
+	// lastAuditFlushTimeout is that of a removed node, whose spool no later start stores.
+	lastAuditFlushTimeout = 20 * time.Second
+	auditRetryInterval    = 200 * time.Millisecond
 )
 
 // createAudit must follow the services that write and read records.
@@ -32,12 +36,17 @@ func (n *node) createAudit() {
 }
 
 // flushAudit stores the last records before a stop, since the node may never start again.
-func (n *node) flushAudit(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, auditFlushTimeout)
+func (n *node) flushAudit(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if n.auditLog != nil {
-		if err := n.auditLog.Flush(ctx); err != nil {
-			n.options.Logger.Warn("audit records stay in the data directory until the next start", "error", err)
+	for n.auditLog != nil {
+		err := n.auditLog.Flush(ctx)
+		if err == nil {
+			return
+		}
+		if admission.Sleep(ctx, auditRetryInterval) != nil {
+			n.options.Logger.Warn("audit records stay in the data directory", "directory", auditDirectoryName, "error", err)
+			return
 		}
 	}
 }

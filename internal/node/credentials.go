@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 // credentials are the keys and certificates of a node. Each is nil unless it is configured.
@@ -46,6 +47,8 @@ func (n *node) openCredentials() error {
 	return errors.Join(problems[:]...)
 }
 
+const revokeTokenMethod = "node.revoke_token"
+
 // tokenRevocations is auth.Revocations in the catalog, which opens after the credentials.
 type tokenRevocations struct{ node *node }
 
@@ -55,6 +58,32 @@ func (r tokenRevocations) RevokeToken(ctx context.Context, user openid.User) err
 	}
 	expiresAt := min(user.TokenEndsAt.Unix(), math.MaxInt64/int64(time.Second)) * int64(time.Second)
 	return r.node.control.RevokeToken(ctx, catalog.RevokedToken{Digest: user.TokenDigest, ExpiresAt: expiresAt})
+}
+
+func (r tokenRevocations) RevokeOnPeer(ctx context.Context, token string) error {
+	members := r.node.control.State().ListNodes()
+	results := make(chan error, len(members))
+	for _, member := range members {
+		go func() {
+			_, err := rpc.Invoke[string, struct{}](ctx, r.node.transport, member.Peer, rpc.Control, revokeTokenMethod, token)
+			results <- err
+		}()
+	}
+	for range members {
+		if <-results == nil {
+			return nil
+		}
+	}
+	return model.Errorf(model.CodeUnavailable, "no node has both the keys of the identity provider and the catalog")
+}
+
+// revokeToken serves revokeTokenMethod.
+func (n *node) revokeToken(ctx context.Context, token string) (_ struct{}, err error) {
+	if n.credentials.users == nil {
+		return struct{}{}, model.Errorf(model.CodeUnavailable, "this node has no security.oidc")
+	}
+	_, err = n.credentials.users.RevokeToken(ctx, token)
+	return struct{}{}, err
 }
 
 func (r tokenRevocations) IsTokenRevoked(user openid.User) bool {

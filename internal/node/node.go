@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -92,7 +93,14 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 	tasks, backgroundContext := errgroup.WithContext(backgroundContext)
 	savedClusterID := n.directory.identity.ClusterID
 	tasks.Go(func() error { return n.watchFence(backgroundContext, savedClusterID) })
-	tasks.Go(func() error { return n.control.Run(backgroundContext, n.host) })
+	tasks.Go(func() error {
+		err := n.control.Run(backgroundContext, n.host)
+		if errors.Is(err, control.ErrRemoved) {
+			n.drainRequests(backgroundContext, servers)
+			n.flushAudit(backgroundContext, lastAuditFlushTimeout)
+		}
+		return err
+	})
 	tasks.Go(func() error {
 		n.runServices(backgroundContext)
 		return nil
@@ -137,14 +145,18 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 	return ignoreError(err, context.Canceled)
 }
 
-func (n *node) shutDown(ctx context.Context, servers servers) {
+func (n *node) drainRequests(ctx context.Context, servers servers) {
 	n.isStopping.Store(true)
-	drainContext, cancelDrain := context.WithTimeout(ctx, drainTimeout)
-	defer cancelDrain()
-	servers.drain(drainContext)
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	servers.drain(ctx)
+}
+
+func (n *node) shutDown(ctx context.Context, servers servers) {
+	n.drainRequests(ctx, servers)
 	var flush sync.WaitGroup
 	defer flush.Wait()
-	flush.Go(func() { n.flushAudit(ctx) })
+	flush.Go(func() { n.flushAudit(ctx, auditFlushTimeout) })
 	handoverContext, cancelHandover := context.WithTimeout(ctx, handoverTimeout)
 	defer cancelHandover()
 	n.host.TransferAllLeadership(handoverContext)

@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/api/clusterapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
 	"github.com/epochstore/epochstore/internal/fileutil"
+	"github.com/epochstore/epochstore/internal/rpc"
 )
 
 type listeners struct {
@@ -62,6 +63,7 @@ func (n *node) createServers() servers {
 		LoopbackOnly: !security.HasAuthentication() && !security.AllowUnauthenticated, CheckReady: n.checkReady,
 		Clock: n.control.Clock(), GetPressure: n.rollups.GetPressure,
 	})
+	rpc.Register(n.transport, revokeTokenMethod, n.revokeToken)
 	n.registerAdministration(router)
 	n.registerInterfaces(router)
 	api.RegisterDescription(router)
@@ -82,17 +84,17 @@ func (n *node) registerAdministration(router *api.Router) {
 			return n.control.Initialize(ctx, n.host, shardCount, nodeCount)
 		},
 	})
-	handle := func(pattern string, handler http.HandlerFunc) {
+	handle := func(router *api.Router, pattern string, handler http.HandlerFunc) {
 		router.Handle(pattern, api.ScopeAdmin, api.WriteError,
 			func(writer http.ResponseWriter, request *http.Request) error {
 				handler(writer, request)
 				return nil
 			})
 	}
-	handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP)
-	handle("GET /debug/pprof/", pprof.Index)
-	handle("GET /debug/pprof/profile", pprof.Profile)
-	handle("GET /debug/pprof/trace", pprof.Trace)
+	handle(router.WithStaleRevocations(), "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP)
+	handle(router, "GET /debug/pprof/", pprof.Index)
+	handle(router, "GET /debug/pprof/profile", pprof.Profile)
+	handle(router, "GET /debug/pprof/trace", pprof.Trace)
 }
 
 func (s servers) start(tasks *errgroup.Group) {

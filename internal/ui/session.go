@@ -164,30 +164,24 @@ func isBearerSignOut(request *http.Request) bool {
 	return request.URL.Path == "/ui/sign-out" && strings.EqualFold(scheme, "Bearer")
 }
 
-// signOut deletes the cookies also while the provider or the catalog is down.
+// signOut deletes the cookies also if it fails because the provider or the catalog is down.
 func (s sessions) signOut(writer http.ResponseWriter, request *http.Request) (any, error) {
 	storeSession(writer, openid.Session{})
 	token := api.GetSessionCookie(request, api.IDTokenCookie)
 	if isBearerSignOut(request) {
 		token = s.router.GetSecret(request)
 	}
-	user, err := s.users.Verify(request.Context(), token)
-	s.router.AuditAccess(request, auth.NewUserPrincipal(user), nil)
-	if err == nil {
-		err = s.users.RevokeToken(request.Context(), user)
-	} else if model.HasCode(err, model.CodeUnauthenticated) { // It can have expired.
-		err = nil
-	}
-	if isBearerSignOut(request) {
-		return struct{}{}, err
-	}
+	user, err := s.users.SignOut(request.Context(), token)
 	if err != nil {
-		slog.Warn("the token of a user who has signed out stays valid until it expires", "error", err)
+		err = model.Errorf(model.CodeUnavailable, "the session has ended, but a copy of its token is valid until it expires: %v", err)
+	}
+	if s.router.AuditAccess(request, auth.NewUserPrincipal(user), err); isBearerSignOut(request) {
+		return struct{}{}, err
 	}
 	if err := s.users.RevokeSession(request.Context(), getRefreshToken(request)); err != nil {
 		slog.Warn("the identity provider has not revoked the refresh token of a user who has signed out", "error", err)
 	}
-	return struct{}{}, nil
+	return struct{}{}, err
 }
 
 func getRefreshToken(request *http.Request) string {

@@ -62,7 +62,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
-- [A revoked token can administer and ingest without the catalog](revoked-token-works-without-catalog.md)
+- [A revoked token can recover a cluster that has no catalog](revoked-token-works-without-catalog.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
 - [Slow clocks at `admin init` admit records past retention (open)](slow-clocks-at-creation-admit-old-records.md)
@@ -587,6 +587,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One cut link failed every release after 10 s](release-blocked-by-one-cut-link.md)
 - [Repeated remote write metadata was a duplicate](remote-write-metadata-expires.md)
 - [`admin remove` accepted a voter of the catalog](remove-accepts-catalog-voter.md)
+- [`admin remove` lost the last audit records of its node](removed-node-loses-audit-records.md)
 - [A removed target without `up` stayed silent](removed-target-without-up-stays-silent.md)
 - [A label that a rule had renamed kept an erased value](renamed-label-keeps-erased-value.md)
 - [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
@@ -687,6 +688,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A short alert never paged while its group caught up](short-alert-is-lost-in-catch-up.md)
 - [A bucket outage of 2 s failed a cold read that was under way](short-outage-fails-running-cold-read.md)
 - [Sign-in failed with three valid provider settings](sign-in-fails-with-valid-providers.md)
+- [A sign-out revoked nothing on a restarted node, and a restore forgot it](sign-out-is-forgotten.md)
 - [A slow but working bucket failed cold queries](slow-bucket-fails-cold-reads.md)
 - [One stopped clock became the cluster time after downtime](slow-clock-sets-time-after-downtime.md)
 - [A leader with a slow clock rejected current records after downtime](slow-leader-rejects-after-downtime.md)

@@ -1,13 +1,16 @@
-# A revoked token can administer and ingest without the catalog
+# A revoked token can recover a cluster that has no catalog
 
 Status: limit
 
 **Found by** the developers, in the code.
 
-**Symptom.** A node that cannot reach the catalog for 2 s accepts a token whose sign-out it has not learned of, for the scopes `admin` and `ingest`.
+**Symptom.** A node that could not reach the catalog for 2 s accepted a token whose sign-out it had not learned of, for the scopes `admin` and `ingest`.
 
 **Cause.** Only the catalog has the sign-outs, so that node cannot tell this token from a valid one.
 
-**Fix.** None. Refusing every token would lock a signed-in operator out of `admin declare-lost` and `admin recover`, which exist for that state, and would stop ingest.
+**Fix.** It answers every token with 503, except for `/metrics` and `admin status`, `init`, `declare-lost` and `recover`. Those exist for that state, and refusing them would lock
+a signed-in operator out for ever if the nodes with the sign-outs are lost.
 
-**Test.** `TestNodeWithStaleCatalogRefusesARevokedToken` has the expected failure.
+**Cost.** Without the catalog, a sender with a user's token gets 503. API keys are unaffected.
+
+**Test.** `TestNodeWithStaleCatalogRefusesARevokedToken`, which failed without the fix, and has the expected failure.
