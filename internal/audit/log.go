@@ -2,7 +2,8 @@
 // disk, and stores them in batches as log records of an internal tenant. docs/formats/audit-record.md describes them.
 //
 // Invariants:
-//   - A record is masked before it is queued, and leaves the queue and the spool only after the cluster has stored it.
+//   - A record is masked before it is queued. If the node lacks the tenant's rules, it is spooled without its text.
+//   - A record leaves the queue and the spool only after the cluster has stored it.
 //   - A record can be stored more than once. Store.List returns one record for each ID.
 //   - No request fails because of the audit, and no call waits longer than syncTimeout.
 package audit
@@ -39,10 +40,11 @@ type Options struct {
 	Directory     string // Of the spool.
 	MaxQueueBytes int64
 	// Store is Store.Write.
-	Store     func(context.Context, []client.AuditRecord) error
-	GetMasker func(tenant string) *redact.Masker // Returns the tenant's rules, or nil.
-	GetTime   func() time.Time
-	Logger    *slog.Logger
+	Store        func(context.Context, []client.AuditRecord) error
+	GetMasker    func(tenant string) *redact.Masker // Returns the tenant's rules, or nil.
+	CheckCatalog func() error                       // That of Store. Optional.
+	GetTime      func() time.Time
+	Logger       *slog.Logger
 }
 
 // Log is the audit records of one node that the cluster has not stored yet. It is safe for concurrent use.
@@ -56,8 +58,9 @@ type Log struct {
 	mutex          sync.Mutex
 	queue          []client.AuditRecord
 	queueBytes     int64
-	storedCount    int           // Records that have left the queue. It is the number of queue[0].
-	nextSync       chan struct{} // Closed and replaced once the spool has synced the queue.
+	lacksRules     map[string]bool // By ID, the queued records whose text only Store.Write masks.
+	storedCount    int             // Records that have left the queue. It is the number of queue[0].
+	nextSync       chan struct{}   // Closed and replaced once the spool has synced the queue.
 	needsSync      bool
 	refusedCount   int64 // Refusals without a record, since the last summary.
 	droppedCount   int64 // Records that did not fit the queue, since the last summary.
@@ -72,7 +75,7 @@ type Log struct {
 // NewLog returns an empty Log. Run adds the records of earlier processes.
 func NewLog(options Options) *Log {
 	return &Log{
-		options:  options,
+		options: options, lacksRules: map[string]bool{},
 		refusals: rate.NewLimiter(refusalsPerSecond, refusalBurst), ingestRefusals: rate.NewLimiter(refusalsPerSecond, refusalBurst),
 		spoolWakeup: make(chan struct{}, 1), senderWakeup: make(chan struct{}, 1), senderSlot: make(chan struct{}, 1),
 		batchReady: make(chan struct{}, 1), batchSent: make(chan struct{}), nextSync: make(chan struct{}),
@@ -110,13 +113,14 @@ func (l *Log) AdmitRefusal(isIngest bool) bool {
 // Append masks record, also secret in it, and queues it. A later record with the same ID supersedes a started one.
 // If the queue stays full, the record goes to the node's log, without the text that an erasure could not reach there.
 func (l *Log) Append(record client.AuditRecord, secret string) {
+	lacksRules := l.options.CheckCatalog != nil && l.options.CheckCatalog() != nil
 	maskRecord(&record, secret, l.options.GetMasker(record.Tenant))
 	l.mutex.Lock()
 	isFull := !l.waitForSpaceLocked()
 	if isFull {
 		l.droppedCount++
-	} else {
-		l.enqueueLocked(record)
+	} else if l.enqueueLocked(record); lacksRules {
+		l.lacksRules[record.ID] = true
 	}
 	l.mutex.Unlock()
 	if isFull {
@@ -233,6 +237,7 @@ func (l *Log) Flush(ctx context.Context) error {
 			l.queue, l.queueBytes, l.storedCount = l.queue[recordCount:], l.queueBytes-batchBytes, l.storedCount+recordCount
 			if len(l.queue) == 0 {
 				l.queue = nil
+				clear(l.lacksRules)
 			}
 		}
 		l.mutex.Unlock()

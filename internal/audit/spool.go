@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
@@ -52,7 +53,7 @@ func (l *Log) runSpool(ctx context.Context) {
 		storedCount, needsSync, synced := l.storedCount, l.needsSync || isStopping, l.nextSync
 		s.writtenCount, l.spoolBusySince = max(s.writtenCount, storedCount), time.Now()
 		l.needsSync, l.nextSync = false, make(chan struct{})
-		records := l.queue[s.writtenCount-storedCount:]
+		records := l.omitUnmaskedTextLocked(l.queue[s.writtenCount-storedCount:])
 		l.mutex.Unlock()
 		var deletionErr error
 		if storedCount != previousStoredCount {
@@ -73,6 +74,20 @@ func (l *Log) runSpool(ctx context.Context) {
 			l.setSpoolFailure(err)
 		}
 	}
+}
+
+// omitUnmaskedTextLocked returns records as the spool may have them.
+func (l *Log) omitUnmaskedTextLocked(records []client.AuditRecord) []client.AuditRecord {
+	if len(l.lacksRules) == 0 {
+		return records
+	}
+	records = slices.Clone(records)
+	for index := range records {
+		if record := &records[index]; l.lacksRules[record.ID] {
+			record.URL, record.Body, record.Error = "", "", ""
+		}
+	}
+	return records
 }
 
 func (l *Log) setSpoolFailure(err error) {
@@ -113,7 +128,7 @@ func (l *Log) loadSpool(s *spool) error {
 		l.enqueueLocked(record)
 	}
 	l.summarizeLocked(&damagedCount, "the node's spool was damaged; at least this many records are unreadable")
-	storedCount, queue := l.storedCount, l.queue
+	storedCount, queue := l.storedCount, l.omitUnmaskedTextLocked(l.queue)
 	l.mutex.Unlock()
 	s.writtenCount = storedCount
 	copyErr := errors.Join(s.writeRecords(queue), s.syncFiles())

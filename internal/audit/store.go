@@ -43,6 +43,8 @@ type Store struct {
 	Queries         *query.Engine
 	// Ingest is ingest.Service.Write.
 	Ingest func(ctx context.Context, request ingest.Request) (ingest.Result, error)
+	// CheckCatalog fails until Catalog has the redaction rules from before the node's start.
+	CheckCatalog func() error
 	// AcquireMaskers is erasure.Service.AcquireMaskers.
 	AcquireMaskers func(ctx context.Context, tenant string) (_ []*redact.Masker, release func(), _ error)
 }
@@ -84,8 +86,12 @@ func encodeRecord(record *client.AuditRecord) *logspb.LogRecord {
 	return result
 }
 
-// Write stores records as one batch, without the values of running erasures. After an error they can have been stored.
+// Write stores records as one batch, without the values of running erasures and of the rules that Append has lacked.
+// After an error they can have been stored.
 func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
+	if err := s.CheckCatalog(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	logRecords, maskersByTenant := make([]*logspb.LogRecord, len(records)), map[string][]*redact.Masker{}
@@ -96,7 +102,7 @@ func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
 				return err
 			}
 			defer release() // An erasure must wait for the batch.
-			maskersByTenant[record.Tenant] = maskers
+			maskersByTenant[record.Tenant] = append(maskers, s.Catalog.GetMasker(record.Tenant))
 		}
 		for _, masker := range maskersByTenant[record.Tenant] {
 			record.URL, record.Body, record.Error = masker.MaskProse(record.URL), masker.MaskProse(record.Body), masker.MaskProse(record.Error)

@@ -14,11 +14,11 @@ import (
 func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progress.Fact) error {
 	const commitConcurrency = 16
 	state := s.options.Catalog.State()
-	if version := state.GetClusterVersion(); version < model.Version050 {
+	snapshot, err := s.options.Catalog.ResolveSnapshot(ctx, tenant, "") // It confirms the cluster version too.
+	if version := state.GetClusterVersion(); err == nil && version < model.Version050 {
 		return model.Errorf(model.CodeConflict, "lifecycle facts need cluster_version=%d, but it is %d; "+
 			"run `epochstore admin finalize-upgrade`", model.Version050, version)
 	}
-	snapshot, err := s.options.Catalog.ResolveSnapshot(ctx, tenant, "")
 	if err != nil || len(facts) == 0 {
 		return err
 	}

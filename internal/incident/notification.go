@@ -195,12 +195,16 @@ func (s *Service) ReceiveWebhook(ctx context.Context, tenant string, webhook Web
 	if webhook.ServiceLabel != "" {
 		names = []string{webhook.ServiceLabel}
 	}
+	isSupported, err := s.confirmSupport(ctx, tenant)
+	if err != nil {
+		return receipt, err
+	}
 	observations, err := s.convertAlerts(ctx, tenant, filterWebhookAlerts(webhook.Alerts, tenant), names)
 	if err != nil {
 		return receipt, err
 	}
 	slices.SortStableFunc(observations, func(a, b observation) int { return strings.Compare(a.Service, b.Service) })
-	if !s.isSupported() {
+	if !isSupported {
 		receipt.Investigations, err = s.investigateServices(ctx, tenant, observations, webhook.BaselineOffset)
 		return receipt, err
 	}

@@ -712,6 +712,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A live host's stalled logs counted as a scale-down](stalled-logs-count-as-scale-down.md)
 - [A stalled merge could write values after an erasure](stalled-merge-writes-unmasked.md)
 - [A starting node accepted a revoked token](starting-node-accepts-revoked-token.md)
+- [A starting node dropped webhooks and sign-outs, and stored unmasked audit records](starting-node-trusts-empty-catalog.md)
 - [The status was safe one failure before all reads stopped](status-ignores-catalog-quorum.md)
 - [The status ignored expired parts that a pin reads](status-ignores-pinned-parts.md)
 - [The status named only one of two awaited nodes](status-names-one-awaited-node.md)

@@ -1,0 +1,15 @@
+# A starting node dropped webhooks and sign-outs, and stored unmasked audit records
+
+Status: fixed
+
+**Found by** an independent model tester.
+
+**Symptom.** Until a node had loaded the catalog, it answered a webhook or a sign-out with 200 without any effect, and lifecycle facts with a final 409. Its audit records kept the values of redaction rules.
+
+**Cause.** It took the empty catalog, with cluster version 0 and no rules, for the current one.
+
+**Fix.** Those requests confirm the catalog before they read the version. Audit records get the tenant's rules again when they are stored, which waits for the node's registration. Until then the spool lacks their text.
+
+**Cost.** Audit records are masked twice. If a node crashes before it has registered, those of that time lose their text.
+
+**Test.** `TestNodeWithoutTheCatalogDropsNoRequestAndStoresNoUnmaskedText`, which failed without the fix.
