@@ -86,7 +86,7 @@ With incidents, the medians lie inside the range of 0.5.0's runs, and one run ha
 ## Tests
 
 - Independent model reviewers checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed), and the lost assertions are restored.
-- The delays during faults, full disks and [the values that masks cannot reach](bugs/values-that-masks-cannot-reach.md) have no expected-failure test.
+- The delays during faults, full disks and most [values that masks cannot reach](bugs/values-that-masks-cannot-reach.md) have no expected-failure test.
 - `internal/tier/mover` is not under the race detector: its tests have timeouts of under 2 s, which many then miss. One run showed no race. One of them also failed once at a load average of 1,000.
 - The race detector's runtime crashed once in a `synctest` simulation of the limit on investigations, as in golang/go#78156. Those tests now run without it. Other packages still combine the two.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.

@@ -102,10 +102,10 @@ func (s *Service) runNodeStep(ctx context.Context, step nodeStep) (_ struct{}, e
 
 // reportSenderNames records a match in the stream tables, which outlast rows, and have names that no row has.
 func (s *Service) reportSenderNames(ctx context.Context, erasure *catalog.Erasure, masker *redact.Masker) error {
-	selector, hasMatch := &erasure.Selector, false
+	selector, hasMatch, hasValue := &erasure.Selector, false, masker.NewNameMatcher()
 	s.options.Shards.VisitSenderNames(selector.Tenant, func(signal model.Signal, service, name string) {
 		hasMatch = hasMatch || selector.HasSignal(signal) && (service == "" || selector.HasService(service)) &&
-			masker.MaskString(name) != name
+			hasValue(name)
 	})
 	if !hasMatch {
 		return nil

@@ -90,12 +90,19 @@ func (m *Masker) visitChildren(
 	})
 }
 
-// WithValuesOf returns a Masker that also masks, without their keys, the selected values that document has with them.
+// WithValuesOf returns a Masker that also masks, without their keys, the selected values that document has with them,
+// and those that its log templates have cut.
 func (m *Masker) WithValuesOf(document []byte) *Masker {
-	if !m.HasAttributeRule() {
-		return m
+	if m == nil {
+		return nil
 	}
 	result := *m
+	if !m.isErasure && len(m.patterns) > 0 {
+		result.cutTemplates = m.appendCutTemplates(slices.Clip(m.cutTemplates), gjson.ParseBytes(document), false)
+	}
+	if !m.HasAttributeRule() {
+		return &result
+	}
 	result.documentValues = newValueSet(m.appendSelectedValues(slices.Clone(m.documentValues),
 		gjson.ParseBytes(document), jsonContext{}))
 	return &result

@@ -1,10 +1,13 @@
 package redact_test
 
 import (
+	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/logtemplate"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/redact"
@@ -137,4 +140,45 @@ func TestShortKeySelectsNoOtherFieldOfADocument(t *testing.T) {
 	// In a person's query, the field can be the key of a map.
 	checkProseMasks(t, masker, `{"field":"attr.user.name","value":"«asha»"}`, `attr.user.name=«asha» service.name=a`,
 		`{"field":"name","value":"POST"}`)
+}
+
+func TestRuleMasksTheWordsOfAValueThatATemplateHasCut(t *testing.T) {
+	const sentence = "the card of the customer with the following full name "
+	masker := compileRules(t, redact.Rule{Pattern: `[A-Z]\w+ [A-Z]\w+ [A-Z]\w+`}, redact.Rule{Pattern: `\w+@example\.com`})
+	for body, value := range map[string]string{
+		sentence + "Asha Devi Rao":                                               "Asha Devi",
+		`{"msg":"` + sentence + `Asha Devi Rao","err":"declined"}`:               "Asha Devi",
+		"the card 4 of the customer 5 with the full name of Asha Devi Rao":       "Asha",
+		`{"msg":"declined","err":"no card of the customer named Asha Devi Rao"}`: "Asha Devi",
+		"declined for Asha Devi":                                                 "",
+		sentence + "is unknown to us":                                            "",
+	} {
+		template := string(logtemplate.Append(nil, []byte(body)))
+		document, _ := json.Marshal(map[string]any{
+			"summary":  "Logs " + strconv.Quote(template) + " rose.",
+			"evidence": []any{map[string]any{"field": "template", "op": "=", "value": template}},
+		})
+		expected := string(document)
+		if value != "" {
+			expected = strings.ReplaceAll(expected, value, redact.Mask)
+		}
+		if actual, _ := masker.MaskJSON(document); string(actual) != expected {
+			t.Errorf("got %s, expected %s", actual, expected)
+		}
+		if actual, isChanged := masker.WithCollectedValues(nil).MaskJSON(document); isChanged {
+			t.Errorf("an erasure that has not collected the template has returned %s", actual)
+		}
+	}
+}
+
+func TestNameOfASenderIsSearchedForTheCollectedValues(t *testing.T) {
+	hasValue := compileRules(t, cardRule, redact.Rule{Attribute: "account"}, redact.Rule{Value: "ravi@example.com"}).
+		WithQuotedValues([]string{"acct77", "500"}).NewNameMatcher()
+	for name, expected := range map[string]bool{
+		"till-acct77": true, "till-" + card: true, "ravi@example.com-1": true, "account=a": true, "till-acct778": false, "node-500": false,
+	} {
+		if actual := hasValue(name); actual != expected {
+			t.Errorf("name=%s has has_value=%v, expected %v", name, actual, expected)
+		}
+	}
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
-	"github.com/epochstore/epochstore/internal/logtemplate"
-	"github.com/epochstore/epochstore/internal/redact"
 )
 
 // checkAbsence returns an error if maskedText contains value.
@@ -23,9 +21,7 @@ func TestCardInsideALongerNumberIsMasked(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "card_inside_longer_number_is_stored", checkAbsence(maskedText, card))
 }
 
-func TestValueThatATemplateHasCutIsMasked(t *testing.T) {
-	const value = "Asha Devi Rao"
-	template := logtemplate.Append(nil, []byte("the card of the customer with the following full name "+value))
-	maskedText := compileRules(t, redact.Rule{Value: value}).MaskProse(string(template))
-	knownbugtest.ExpectFailure(t, "template_keeps_words_of_value", checkAbsence(maskedText, "Asha"))
+func TestNameOfASenderIsMasked(t *testing.T) {
+	rows, _ := compileRules(t, cardRule).MaskBlock(decodeSeries(t, "till-"+card, encodeSeries(map[string]string{"__name__": "m"})))
+	knownbugtest.ExpectFailure(t, "sender_name_is_not_masked", checkAbsence(rows.GetOrigin(0).Source, card))
 }

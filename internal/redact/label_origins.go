@@ -58,10 +58,7 @@ type CollectionGaps struct {
 // FindLabelMatches searches a block of metrics that MaskBlock has returned. m is a result of ForRuleRows.
 func (m *Masker) FindLabelMatches(points *block.Block, gaps CollectionGaps) (matches LabelMatches) {
 	origins, series := points.FindColumn(block.ColumnOrigin, block.Bytes), points.FindColumn(block.ColumnSeries, block.Bytes)
-	searcher := labelSearcher{Masker: m, gaps: gaps, matches: &matches, hasValueByText: map[string]bool{}, valueMasker: &Masker{
-		key: m.key, findsCards: m.findsCards, patterns: m.patterns, isProse: true, isUntruncated: true,
-		quotedValues: slices.DeleteFunc(slices.Clone(m.quotedValues), isShortNumber),
-	}}
+	searcher := labelSearcher{Masker: m, gaps: gaps, matches: &matches, hasValueByText: map[string]bool{}, valueMasker: m.forSearch()}
 	type resultKey struct {
 		originCode, seriesCode uint32
 		hasExpiredLogs         bool
@@ -118,7 +115,7 @@ func readOriginLabels(origin []byte) map[string]string {
 // labelSearcher is the state of one FindLabelMatches call.
 type labelSearcher struct {
 	*Masker
-	valueMasker    *Masker // It finds the collected values other than short numbers, and all matches of patterns.
+	valueMasker    *Masker // See forSearch.
 	gaps           CollectionGaps
 	matches        *LabelMatches
 	hasValueByText map[string]bool

@@ -175,7 +175,7 @@ func (m *Masker) WithCollectedValues(values []AttributeValue) *Masker {
 	}
 	slices.Sort(matches)
 	result := m.WithQuotedValues(texts)
-	result.collectedMatches, result.copies = matches, copies
+	result.collectedMatches, result.copies, result.isErasure = matches, copies, true
 	result.getPartIndex = sync.OnceValue(func() *suffixarray.Index {
 		return suffixarray.New([]byte(strings.Join(slices.Concat(result.collectedValues, matches), "\x00")))
 	})
@@ -199,6 +199,24 @@ func isShortNumber(text string) bool {
 	const maxDigitCount = 5
 	digits := strings.Replace(strings.TrimPrefix(text, "-"), ".", "", 1)
 	return len(digits) <= maxDigitCount && strings.Trim(digits, "0123456789") == ""
+}
+
+// forSearch returns a Masker that finds the matches of patterns, and the collected values other than short numbers.
+func (m *Masker) forSearch() *Masker {
+	return &Masker{
+		key: m.key, findsCards: m.findsCards, patterns: m.patterns, isProse: true, isUntruncated: true,
+		quotedValues: slices.DeleteFunc(slices.Clone(m.quotedValues), isShortNumber),
+	}
+}
+
+// NewNameMatcher returns a function that reports whether the name of a sender has a selected or a collected value.
+func (m *Masker) NewNameMatcher() func(name string) bool {
+	searcher := m.forSearch()
+	return func(name string) bool {
+		var collector ValueCollector
+		return m.WithCollector(&collector).findRanges([]byte(name)) != nil || collector.HasLongerAddresses ||
+			searcher.appendQuotedRanges(nil, []byte(name)) != nil
+	}
 }
 
 // valueSet is sorted results of foldText.
@@ -266,7 +284,7 @@ func isInsideWord[Text string | []byte](text Text, offset int) bool {
 
 // appendQuotedRanges appends each occurrence of a quoted value that is not part of a longer word or number.
 func (m *Masker) appendQuotedRanges(ranges []byteRange, text []byte) []byteRange {
-	if len(m.quotedValues)+len(m.documentValues) == 0 {
+	if ranges = m.appendCutTemplateRanges(ranges, text); len(m.quotedValues)+len(m.documentValues) == 0 {
 		return ranges
 	}
 	folded := foldText(text)

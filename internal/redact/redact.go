@@ -68,6 +68,8 @@ type Masker struct {
 	collectedMatches             valueSet                  // Of KindMatch.
 	copies                       map[string]bool           // Of KindCopy.
 	getPartIndex                 func() *suffixarray.Index // Optional. See isPartOfValue.
+	isErasure                    bool                      // See WithCollectedValues.
+	cutTemplates                 []cutTemplate             // Of the current document.
 	templatedLabels              []string                  // Those of alerts that can be copies of their others.
 	provenance                   labelProvenance           // See WithRuleLabels.
 	collector                    *ValueCollector           // Optional.

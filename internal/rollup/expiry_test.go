@@ -1,12 +1,14 @@
 package rollup
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -62,4 +64,28 @@ func TestExpiryOfOneSignalKeepsTheCellsOfTheOthers(t *testing.T) {
 			c.verifyCount(random, store, snapshot)
 		}
 	}
+}
+
+func TestFileIsTrimmedOnceItsOldestRowsHaveExpired(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.ingestInOrder(6)
+	c.flushAndMerge()
+	c.expireParts(func(*catalog.Part) bool { return true })
+	tenant := testTenants[0]
+	expiredThrough := c.state.GetExpiredThrough(tenant)
+	needsTrimming := func(expiredNanos int64) bool {
+		oldest := expiredThrough - expiredNanos
+		var file segment.Segment
+		file.OldestByTenant = map[string]int64{tenant: oldest}
+		file.Extents = map[string]segment.TimeSet{tenant: {{Start: oldest, End: oldest + 7*dayNanos}}}
+		return c.stores[0].needsTrimming(&file)
+	}
+	if !needsTrimming(dayNanos + 1) {
+		t.Error("a file keeps cells that have expired over a day ago")
+	}
+	var violation error
+	if !needsTrimming(2 * summary.HourNanos) {
+		violation = errors.New("a file keeps cells that have expired 2 hours ago")
+	}
+	knownbugtest.ExpectFailure(t, "rollups_outlive_retention", violation)
 }

@@ -22,7 +22,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
 - [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
-- [A log template can keep some words of a masked value](template-keeps-words-of-value.md)
 
 ## Limits
 
@@ -719,6 +718,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A Go `Stream` of a host with an unusual name lost its source](stream-of-non-ascii-host.md)
 - [Suspected losses that did not occur](suspected-storage-losses.md)
 - [A table printed the aggregate in the group's column](table-mixes-group-and-aggregate.md)
+- [A log template kept some words of a masked value](template-keeps-words-of-value.md)
 - [Log text could reverse its line in a terminal or a report](text-reverses-its-line.md)
 - [The store's own refusals counted as the senders' silence](throttled-collector-completes-windows.md)
 - [Lost objects stopped all cold writes and backups](tiers-lost-objects-block-cold-tier.md)

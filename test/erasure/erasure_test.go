@@ -194,7 +194,13 @@ func TestValueInAStreamTableIsNotCalledErased(t *testing.T) {
 	requireSuccess(t, err)
 	erasure, err := c.StartErasure(t.Context(), request)
 	requireSuccess(t, err)
+	c.sendTokens("till0", "till", 1) // The key is also the source, which so equals the value.
+	attributeErasure, err := c.StartErasure(t.Context(), client.ErasureRequest{
+		ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Attribute: "till0"}},
+	})
+	requireSuccess(t, err)
 	c.waitForState(erasure.ID, client.ErasureIncomplete)
+	c.waitForState(attributeErasure.ID, client.ErasureIncomplete)
 }
 
 func TestUnreadableObjectDelaysOnlyTheEndOfAnErasure(t *testing.T) {
