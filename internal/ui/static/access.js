@@ -105,9 +105,11 @@ function forgetKey() {
 /** @returns {HTMLElement} */
 function createSignOutButton() {
   const button = createButton("Sign out", () => button.replaceWith(createAsyncBox(async () => {
+    // A sign-out that cannot revoke the token fails, but also deletes the cookies.
+    localStorage.setItem(signedOutStorageName, "true");
+    discardDrafts();
     // Under the lock, so that a renewal in flight cannot set the cookies again.
     await navigator.locks.request("renewal", () => sendOnce("ui/sign-out", { body: {}, outlivesView: true }));
-    localStorage.setItem(signedOutStorageName, "true");
     forgetKey();
     return null;
   })));
