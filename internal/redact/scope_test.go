@@ -26,6 +26,26 @@ func drawScope(generator *rapid.T) redact.Scope {
 	}
 }
 
+// rankOrdinals replaces each ordinal by the number of rows of its time with a lower one. Their values also depend on the
+// scope groups, which MaskPayload divides.
+func rankOrdinals(rows *block.Block) {
+	ordinals, times := make([]int64, rows.RowCount), rows.GetTimes()
+	for row := range ordinals {
+		value, _ := rows.FindValue(block.ColumnOrdinal, row)
+		ordinals[row] = value.Int
+	}
+	ranks := block.Column{Name: block.ColumnOrdinal, Type: block.Int, Ints: make([]int64, rows.RowCount)}
+	for row := range ordinals {
+		for other := range ordinals {
+			if times[other] == times[row] && ordinals[other] < ordinals[row] {
+				ranks.Ints[row]++
+			}
+		}
+	}
+	rows.Columns = append(slices.DeleteFunc(rows.Columns, func(column block.Column) bool { return column.Name == ranks.Name }), ranks)
+	rows.SortColumns()
+}
+
 // checkScope compares a masked payload with its rows. One outside scope keeps its bytes, and one inside has no value.
 // Each keeps its time and its metric's value, and distinct series stay distinct, so no count or sum changes.
 func checkScope(generator *rapid.T, masker *redact.Masker, format otlp.Format, signal model.Signal, payload []byte) {
@@ -34,6 +54,8 @@ func checkScope(generator *rapid.T, masker *redact.Masker, format otlp.Format, s
 	maskedPayload, _ := masker.MaskPayload(format, signal, payload)
 	rows, maskedRows := decodePayload(generator, format, signal, payload),
 		decodePayload(generator, format, signal, maskedPayload)
+	rankOrdinals(rows)
+	rankOrdinals(maskedRows)
 	erasedRows, _ := masker.MaskBlock(rows)
 	texts, maskedTexts, erasedTexts := blocktest.FormatRows(rows), blocktest.FormatRows(maskedRows),
 		blocktest.FormatRows(erasedRows)
