@@ -2,6 +2,7 @@ package derived
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"testing"
 
@@ -53,6 +54,10 @@ func TestRecordedLabelIsReportedExactlyIfItComesFromAMaskedValue(t *testing.T) {
 		"another stream": {
 			cvvRule, buildLine("cvv=500"), newMetricRule(`sum by (copy) (count_over_time({service_name="web"} | pattern "<_>=<copy>" [1m]))`),
 			nil, []string{"500"},
+		},
+		"filter of the value": {
+			[]redact.Rule{{Luhn: true}}, buildLine("pan 4111111111111111"),
+			newLogRule(`service_name="checkout" |~ "\\d{16}" | label_format copy="{{ .service_name | upper }}"`), nil, []string{"CHECKOUT"},
 		},
 		"part of a card": {
 			[]redact.Rule{{Luhn: true}}, buildLine("pan 4111111111111111"), newLogRule(`regexp "pan (?P<copy>\\d{12})"`),
@@ -110,6 +115,17 @@ func TestUncollectedLabelIsReportedOnlyIfItsRowsCanBeMissing(t *testing.T) {
 				t.Errorf("changed_row_count=%d and labels=%v, expected 0 and is_reported=%v", counts.Changed, names, testCase.isReported)
 			}
 		})
+	}
+}
+
+func TestResultOfExpiredLogsIsReportedOnlyForASelectedService(t *testing.T) {
+	masker := prepareResultMasker(t, emailRule, []string{"checkout"}, "user.email="+erasedAddress,
+		newRecordingRule("r", `sum by (service_name, user_email) (count_over_time({service_name=~".+"} | logfmt [1m]))`))
+	for service, expected := range map[string]bool{"checkout": true, "ledger": false} {
+		rows := decodeSeries(t, ruleSource, encodeSeries(labelMap{"__name__": "r", "service_name": service, "user_email": "ravi@example.com"}))
+		if names := masker.FindLabelMatches(rows, redact.CollectionGaps{ExpiredLogsEnd: math.MaxInt64}).ListUnexplained(); (len(names) > 0) != expected {
+			t.Errorf("service=%s has labels=%v, expected is_reported=%v", service, names, expected)
+		}
 	}
 }
 

@@ -30,15 +30,20 @@ func NewLabelReader(ctx context.Context, source *syntax.LogQuery, rows *block.Bl
 	return &LabelReader{source, p, newLineReader(ctx, rows, &p.demand)}, nil
 }
 
-// ReadLabels returns the labels of row after all stages, or nil if the query drops it. The error is that of a limit or
-// of the context.
-func (r *LabelReader) ReadLabels(row int) (labels map[string]string, err error) {
+// ReadLabels returns the labels of row after all stages. With appliesFilters, it returns nil if the query drops row. The
+// error is that of a limit or of the context.
+func (r *LabelReader) ReadLabels(row int, appliesFilters bool) (labels map[string]string, err error) {
 	defer admission.RecoverPanic(&err)
-	if current := r.reader.readLine(row); matchStream(r.source.Matchers, current.stream) && r.pipeline.process(current) {
-		labels = make(map[string]string, len(current.labels))
-		for _, label := range current.labels {
-			labels[label.Name] = label.Value
-		}
+	current := r.reader.readLine(row)
+	if appliesFilters && (!matchStream(r.source.Matchers, current.stream) || !r.pipeline.process(current)) {
+		return labels, nil
+	}
+	for index := 0; !appliesFilters && index < len(r.pipeline.stages); index++ {
+		r.pipeline.stages[index](current)
+	}
+	labels = make(map[string]string, len(current.labels))
+	for _, label := range current.labels {
+		labels[label.Name] = label.Value
 	}
 	return labels, nil
 }

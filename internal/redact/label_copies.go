@@ -18,9 +18,9 @@ import (
 // A rule can cut, extend or respell a value, so that no search finds it in the rule's results. An erasure therefore
 // applies the tenant's rules to each row that it masks, before and after the mask. A label that differs is a copy.
 
-// LabelReader returns the labels that a log query gives the rows of one block, or nil for a row that it drops.
+// LabelReader returns the labels that a log query gives the rows of one block, or nil for a row that it filters out.
 type LabelReader interface {
-	ReadLabels(row int) (map[string]string, error)
+	ReadLabels(row int, appliesFilters bool) (map[string]string, error)
 	Close()
 }
 
@@ -81,12 +81,12 @@ func (f *copyFinder) visitLines(ctx context.Context, rule *RuleLabels, openReade
 		if !isChanged {
 			continue
 		}
-		before, err := readers[0].ReadLabels(row)
+		before, err := readers[0].ReadLabels(row, true)
 		if err != nil && !model.HasCode(err, model.CodeInvalidArgument) { // A line above a limit has no result either.
 			return err
 		}
 		if f.selectRow(row); before != nil {
-			after, _ := readers[1].ReadLabels(row) // Without labels, each one counts as changed.
+			after, _ := readers[1].ReadLabels(row, false) // A filter can have selected the value itself.
 			f.applyRule(ctx, rule, labelChange{before, after})
 		}
 		if err := admission.Yield(ctx); err != nil {

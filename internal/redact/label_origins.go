@@ -174,7 +174,8 @@ func (s labelSearcher) searchSentLabels(seriesLabels map[string]string) {
 
 func (s labelSearcher) searchResult(seriesLabels map[string]string, hasExpiredLogs bool) {
 	rules := s.listRulesOf(seriesLabels)
-	lacksRows := s.gaps.HasOmittedMatches || hasExpiredLogs && (rules == nil || slices.ContainsFunc(rules, s.readsScopedLogs))
+	lacksRows := s.scope.hasJob([]byte(seriesLabels["service_name"])) &&
+		(s.gaps.HasOmittedMatches || hasExpiredLogs && (rules == nil || slices.ContainsFunc(rules, s.readsScopedLogs)))
 	for name, value := range seriesLabels {
 		source, canBeDerived := s.findResultLabelSource(rules, name)
 		isCopiedField := source.attributeKey != ""

@@ -14,9 +14,13 @@ func (m *Masker) appendMatchRanges(ranges []byteRange, text []byte) []byteRange 
 	if rangeCount := len(ranges); m.findsCards && len(text) >= minCardDigitCount {
 		ranges = m.selectMatches(appendEncodedCardRanges(appendCardRanges(ranges, text), text), rangeCount, text, normalizeCard)
 	}
+	addressCollector := m.collector
+	if m.scope.needsCollectedMatch { // A longer address that is from the scope is in its rows too.
+		addressCollector = nil
+	}
 	for index := range m.patterns {
 		current, rangeCount := &m.patterns[index], len(ranges)
-		ranges = m.selectMatches(current.appendRanges(ranges, text, m.collector), rangeCount, text, current.normalizeMatch)
+		ranges = m.selectMatches(current.appendRanges(ranges, text, addressCollector), rangeCount, text, current.normalizeMatch)
 		if m.collector == nil || len(ranges) == rangeCount {
 			continue
 		}

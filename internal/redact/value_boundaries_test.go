@@ -97,6 +97,15 @@ func TestAddressInsideALongerOneIsKeptAndReported(t *testing.T) {
 	}
 }
 
+func TestLongerAddressInTheAlertOfAnotherServiceIsNotReported(t *testing.T) {
+	var collector redact.ValueCollector
+	masker := compileValues(t, "ravi@example.com").WithScope(redact.Scope{Services: []string{"checkout"}}).WithCollector(&collector)
+	if _, isChanged := masker.MaskJSON([]byte(`{"Alerts":[{"service":"ledger","summary":"k.ravi@example.com"}]}`)); isChanged ||
+		collector.HasLongerAddresses {
+		t.Errorf("is_changed=%v and has_longer_addresses=%v, expected neither", isChanged, collector.HasLongerAddresses)
+	}
+}
+
 func TestNameThatEndsWithAValueIsKept(t *testing.T) {
 	const text = "k.ravi"
 	var err error
