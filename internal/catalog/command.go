@@ -28,6 +28,7 @@ type Command struct {
 	DeclareLost    *DeclareLostCommand    `cbor:",omitempty"`
 	Recover        *RecoverCommand        `cbor:",omitempty"`
 	LateBatches    *LateBatchesCommand    `cbor:",omitempty"`
+	UnverifiedLoss *model.TimeRange       `cbor:",omitempty"` // It is stated for all tenants.
 	Initialize     *InitializeCommand     `cbor:",omitempty"`
 	SetInitialSize *SetInitialSizeCommand `cbor:",omitempty"`
 	RegisterNode   *Node                  `cbor:",omitempty"`

@@ -185,6 +185,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.declareLost(command.DeclareLost.Node)
 	case command.Recover != nil:
 		err = c.applyRecovery(command.Recover)
+	case command.UnverifiedLoss != nil:
+		c.addLosses(Loss{Times: *command.UnverifiedLoss})
 	case command.LateBatches != nil:
 		err = c.addLateBatches(command.LateBatches)
 	case command.RegisterNode != nil:

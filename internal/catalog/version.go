@@ -24,6 +24,9 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 		c.Seal != nil && slices.ContainsFunc(c.Seal.Shards, func(report ShardReport) bool { return report.Term != 0 }) {
 		return model.Version060
 	}
+	if c.UnverifiedLoss != nil {
+		return model.Version060
+	}
 	if c.Absence != nil || c.Import != nil && slices.ContainsFunc(c.Import.Parts, func(part Part) bool { return part.IsAbsent() }) {
 		return model.Version060
 	}

@@ -82,6 +82,7 @@ func (m *listMachine) compact() {
 }
 
 type testNode struct {
+	lacksBucket   bool // From its next start on.
 	cluster       *testCluster
 	peer          model.Peer
 	disk          *waltest.FileSystem
@@ -169,11 +170,15 @@ func (n *testNode) open() (*Host, error) {
 		_, exists := n.cluster.lostNodes.Load(id)
 		return exists
 	}
+	fetchOutsideStamp := n.fetchOutsideStamp
+	if n.lacksBucket {
+		fetchOutsideStamp = nil
+	}
 	return Open(Options{
 		FileSystem: n.disk, Transport: n.transport, SegmentBytes: 32 << 10,
 		ElectionTimeout: n.cluster.electionTimeout, StampPath: n.getStampPath(),
 		IsNodeLost: isLost, IsNodeRetired: isLost,
-		FetchOutsideStamp: n.fetchOutsideStamp, OutsideStampDelay: n.outsideStampDelay,
+		FetchOutsideStamp: fetchOutsideStamp, OutsideStampDelay: n.outsideStampDelay,
 		OnSpareChange: func(sizeBytes int64) { n.spareBytesSum.Add(sizeBytes) },
 		ListZoneNodes: func() []model.Peer {
 			if peer := n.zonePeer.Load(); peer != nil {

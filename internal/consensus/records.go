@@ -184,5 +184,6 @@ func (h *Host) recoverFromDisk() (err error) {
 }
 
 func (h *Host) saveHostRecord() {
+	h.advanceRejoinedTime()
 	h.appendRecord(h.witness.encodeRecord())
 }

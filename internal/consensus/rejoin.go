@@ -229,6 +229,7 @@ func (r *replica) endWaitIfPossible() {
 		r.fenceMissingVoters(missingVoters)
 		return
 	}
+	r.recordUnverifiedLoss()
 	r.rejoin.isWaiting = false
 	r.scheduleEarlyCampaign()
 	// Raft grants this request unless it has already voted in the term. Either way it cannot vote in it again.
@@ -302,6 +303,7 @@ func (r *replica) receiveReport(from model.NodeID, peerReport report, err error)
 	if state.isWaiting {
 		r.endWaitIfPossible()
 	} else {
+		r.recordUnverifiedLoss()
 		r.commitReportedMembership()
 	}
 	r.completeRejoinIfPossible()

@@ -58,6 +58,10 @@ type verifyResponse struct {
 type hostRecord struct {
 	Boots  []boot
 	Stamps map[model.NodeID]stamp
+	// RejoinedTime is the last wall time at which all replicas had rejoined, in Unix nanoseconds. An old copy of the disk
+	// has forgotten nothing earlier. It is zero before release 0.6.0.
+	RejoinedTime    int64           `cbor:",omitempty"`
+	UnverifiedTimes model.TimeRange `cbor:",omitzero"` // See Host.GetUnverifiedTimes.
 }
 
 // witness remembers the newest stamp of each peer, and checks the stamps that peers remember of this node.
@@ -67,11 +71,13 @@ type witness struct {
 	durablePosition atomic.Uint64 // Zero until the current boot is durable.
 	verifications   singleflight.Group
 	durableBootIDs  sync.Map // By model.NodeID, the last boot that persistPeerBoot has made durable.
+	rejoinedTime    int64    // See hostRecord. Only the loop uses it.
 
-	mutex      sync.Mutex
-	stamps     map[model.NodeID]stamp
-	firstBoots map[model.NodeID]uint64 // The first boot number that this process has received from each peer.
-	hasChanged bool
+	mutex           sync.Mutex
+	stamps          map[model.NodeID]stamp
+	firstBoots      map[model.NodeID]uint64 // The first boot number that this process has received from each peer.
+	hasChanged      bool
+	unverifiedTimes model.TimeRange
 }
 
 func newWitness(record hostRecord, start wal.Position) *witness {
@@ -83,10 +89,11 @@ func newWitness(record hostRecord, start wal.Position) *witness {
 		record.Stamps = map[model.NodeID]stamp{}
 	}
 	return &witness{
-		boots:      append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
-		stamps:     record.Stamps,
-		startTime:  time.Now(),
-		firstBoots: map[model.NodeID]uint64{},
+		boots:        append(record.Boots[max(0, len(record.Boots)+1-maxRememberedBoots):], current),
+		stamps:       record.Stamps,
+		startTime:    time.Now(),
+		firstBoots:   map[model.NodeID]uint64{},
+		rejoinedTime: record.RejoinedTime, unverifiedTimes: record.UnverifiedTimes,
 	}
 }
 
@@ -146,7 +153,7 @@ func (w *witness) encodeRecord() []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.hasChanged = false
-	return encodeRecord(recordHost, hostRecord{Boots: w.boots, Stamps: w.stamps})
+	return encodeRecord(recordHost, hostRecord{w.boots, w.stamps, w.rejoinedTime, w.unverifiedTimes})
 }
 
 // startVerification asks a restarted peer to check its disk against the remembered stamp, and replaces that stamp if

@@ -139,6 +139,10 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 			c.links.run(ctx, host.GetOutgoingPollTime)
 			return nil
 		})
+		tasks.Go(func() error {
+			runPeriodically(ctx, heartbeatInterval, func() { c.stateUnverifiedLoss(ctx, host) })
+			return nil
+		})
 		c.raiseUnsupportedVersion(ctx)
 		if c.completeRegistration(ctx, index); c.IsRegistered() { // The state is then no older than this process.
 			host.SetFirstNewGroup(GetShardGroup(model.ShardID(len(c.state.ListShards()))))

@@ -15,7 +15,13 @@ without those batches.
 [why they wait](restart-waits-for-missing-node.md). The command exists to end that wait, and no reachable disk has the batches. If A
 returns, it [exits with its log unchanged](declared-lost-node-deletes-only-copy.md).
 
-**Stating a gap without the bucket** was considered, and not built. B and C know only that they have rebooted beside a missing voter, which is every use of the command that ends a wait. Each would then make
-the time since their last entry `lost` for good, and the hour before it, although an intact B has lost nothing. A node that returns has the evidence, but machines that are declared lost rarely do.
+**Without a bucket, the gap is stated.** A replica that ends its wait because lost voters and it are a quorum, and whose disk neither a bucket nor the stamp in `/dev/shm` verifies, saves a range of times:
+from the last write at which its node had rejoined, to its start. Its node commits that as a loss, also after a restart or a later `finalize-upgrade`. A replacement under the lost name does the same.
+No other `declare-lost` states anything: one without a restart, after a restart of processes, with a bucket, or of one voter of five.
 
-**Test.** `TestOnlyARecoveryContinuesWithALostAndAnOldDisk`, `TestLostNodeBesideAnOldDiskNeedsARecovery`. `TestDeclaringANodeLostBesideAnOldDiskLosesNoEntry` has no bucket, and is expected to fail.
+**Still without a gap.** With a bucket that could not be written while C lagged, or with a copy from the last 2 s of B. For a moment after the command, epochs can also precede the statement.
+
+**Cost.** Without a bucket, a power loss that destroys one of three machines makes the downtime and the hour before it `lost` for good, although the other disks are usually intact. Two fields in the host record, and a catalog command.
+
+**Test.** `TestOnlyARecoveryContinuesWithALostAndAnOldDisk`, `TestLostNodeBesideAnOldDiskNeedsARecovery`, `TestLossBesideAnOldDiskWithoutABucketIsKeptUntilItIsStated`, `TestLossIsUnverifiedOnlyIfItEndsTheWaitOfARebootWithoutABucket`
+and, on processes, `TestNodeDeclaredLostExitsWithTheOnlyCopyOfItsBatches`. The last three failed without the statement. `TestDeclaringANodeLostBesideAnOldDiskLosesNoEntry` has a bucket without the stamp, and is expected to fail.

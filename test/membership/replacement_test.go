@@ -165,7 +165,9 @@ func TestNodeDeclaredLostExitsWithTheOnlyCopyOfItsBatches(t *testing.T) {
 	restored.Kill()
 	requireSuccess(t, os.CopyFS(oldCopy, os.DirFS(restored.DataDirectory)))
 	restored.start()
+	lostRequest := client.QueryRequest{Signal: client.Logs, Start: time.Now()}
 	c.writeLogs(intact, 20, 0)
+	lostRequest.End = time.Now()
 	restored.Kill()
 	intact.Kill()
 	requireSuccess(t, os.RemoveAll(restored.DataDirectory))
@@ -175,6 +177,12 @@ func TestNodeDeclaredLostExitsWithTheOnlyCopyOfItsBatches(t *testing.T) {
 	c.waitForRefusal("declare-lost "+intact.Name, restored.connect().CheckReady)
 	c.declareLost(restored, intact)
 	c.waitUntilReady(restored, lagging)
+	connection := lagging.connect()
+	c.waitUntil("the time of the lost batches is a stated gap", func() bool {
+		result, err := connection.Query(t.Context(), lostRequest)
+		status, _ := result.GetCoverage()
+		return err == nil && status == "lost"
+	})
 	c.writeLogs(restored, 20, 0)
 	c.compact(restored) // The survivors no longer have the entries at the indexes of the lost ones.
 
