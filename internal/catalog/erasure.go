@@ -139,8 +139,10 @@ func (e *Erasure) IsPending(part *Part) bool {
 	return e.selects(part)
 }
 
-// isLostFlush reports whether p is flushed, and can never be merged.
-func (p *Part) isLostFlush() bool { return p.Kind == Flushed && len(p.Locations) == 0 }
+// isLostFlush reports whether p is flushed, and cannot be merged unless a copy returns.
+func (p *Part) isLostFlush() bool {
+	return p.Kind == Flushed && (len(p.Locations) == 0 || p.IsAbsent())
+}
 
 func (e *Erasure) selects(part *Part) bool {
 	return e.Phase == ErasingRows && e.GetScanSelector().Matches(part) ||
@@ -326,8 +328,10 @@ func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
 }
 
 func (c *contents) endErasureStep(erasure *Erasure) {
-	for _, part := range c.parts.local.Scan {
-		if part.isLostFlush() && erasure.selects(part) {
+	for _, part := range c.parts.byID.Scan {
+		// An object can have returned since the coordinator has listed the pending parts.
+		wasAbsent := part.Kind == Flushed && part.Absence.FirstEpoch != 0
+		if (wasAbsent && part.IsLive() || !wasAbsent && part.isLostFlush()) && erasure.selects(part) {
 			erasure.LostParts++
 		}
 	}

@@ -240,6 +240,27 @@ func TestFlushWithoutACopyIsReportedInsteadOfAwaited(t *testing.T) {
 	}
 }
 
+func TestAbsentFlushIsReportedInsteadOfAwaited(t *testing.T) {
+	for _, returnsLate := range []bool{false, true} {
+		f := newFixture(t)
+		f.mustApply(Command{Flush: &FlushCommand{Log: model.LogRange{Through: 1}, Part: new(f.reservePart(1, model.Cold))}})
+		ids := []model.PartID{f.state.FindCoveragePart(0, 0).ID}
+		f.beginErasure()
+		f.updateErasure(ErasureCommand{Fence: &ErasureFence{}})
+		if pending := f.state.ListParts(f.getErasure().IsPending); len(pending) != 1 {
+			t.Fatalf("pending=%+v, expected the intact flush", pending)
+		}
+		f.mustApply(Command{Absence: &AbsenceCommand{Lost: ids}})
+		pending := f.state.ListParts(f.getErasure().IsPending)
+		if returnsLate {
+			f.mustApply(Command{Absence: &AbsenceCommand{Returned: ids}})
+		}
+		if f.updateErasure(ErasureCommand{EndsStep: true}); len(pending) > 0 || f.getErasure().LostParts != 1 {
+			t.Errorf("pending=%+v and erasure=%+v, expected no pending part and a lost one", pending, f.getErasure())
+		}
+	}
+}
+
 func TestDeletionKeepsItsTimesForTheNextCoordinator(t *testing.T) {
 	f := newFixture(t)
 	f.beginErasure()
