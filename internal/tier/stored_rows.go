@@ -108,6 +108,7 @@ type rowSearch struct {
 	series          *seriesSearch
 	unreadableParts []unreadablePart
 	losses          []lostParts
+	hasLostParts    bool // At the times of rows.
 }
 
 // FindStoredRows returns the ascending indexes of those of rows that have a row of their own in a live part that is not
@@ -181,6 +182,8 @@ func (s *Store) searchParts(ctx context.Context, search *rowSearch) error {
 			return listedParts, err
 		})
 	search.losses = losses
+	search.hasLostParts = search.hasAcceptedLoss() ||
+		s.Catalog.State().CanHaveLostParts(search.rows.Tenant, search.rows.Signal, search.selector.Times)
 	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
 		err = s.readIfReadable(ctx, search, parts[index], func() error {
 			reader, err := s.OpenPart(ctx, parts[index])
@@ -193,16 +196,9 @@ func (s *Store) searchParts(ctx context.Context, search *rowSearch) error {
 	return err
 }
 
-// rowGroup identifies the rows of a batch with one origin and shortest time window. Parts keep those together, so if only
-// some have an equal row, that is another batch's.
-type rowGroup struct {
-	origin      xxh3.Uint128
-	windowStart int64
-}
-
 // listStoredRows ends the search.
 func (r *rowSearch) listStoredRows(ctx context.Context) (storedRows []uint32, _ error) {
-	groups, isPartial := make([]rowGroup, r.rows.RowCount), map[rowGroup]bool{}
+	groups, partialGroups := make([]rowGroup, r.rows.RowCount), partialGroups{}
 	hashes, unmaskableHashes := r.hashRows(r.rows), hashUnmaskableValues(r.rows)
 	hasEqualRow := map[rowGroup]bool{}
 	var unequalRows, unverifiedRows []uint32
@@ -224,23 +220,28 @@ func (r *rowSearch) listStoredRows(ctx context.Context) (storedRows []uint32, _ 
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case !r.takeMaskedRow(row, unmaskableHashes[row]):
-			isPartial[groups[row]] = true
+			partialGroups.addMissingRow(groups[row], r.rows.GetTimes()[row])
 		case r.series != nil && !hasEqualRow[groups[row]]:
 			unverifiedRows = append(unverifiedRows, row)
 		default:
 			storedRows = append(storedRows, row)
 		}
 	}
-	unverifiedRows = slices.DeleteFunc(unverifiedRows, func(row uint32) bool { return isPartial[groups[row]] })
+	unverifiedRows = slices.DeleteFunc(unverifiedRows, func(row uint32) bool { return partialGroups[groups[row]] != nil })
 	if r.AddUnverifiedRows != nil {
 		r.AddUnverifiedRows(len(unverifiedRows))
 	}
 	storedRows = append(storedRows, unverifiedRows...)
 	slices.Sort(storedRows)
+	for _, row := range storedRows {
+		partialGroups[groups[row]].addStoredRow(r.rows.GetTimes()[row])
+	}
 	return slices.DeleteFunc(storedRows, func(row uint32) bool {
 		// Changed limits can have divided a group. A line whose time is finer than a millisecond is rarely repeated.
 		isUnique := !r.IsRestored && r.rows.GetTimes()[row]%int64(time.Millisecond) != 0
-		return isPartial[groups[row]] && !r.AcceptsPartialGroups && !isUnique
+		group := partialGroups[groups[row]]
+		isDivided := group != nil && r.hasLostParts && group.isBesideDivision(r.rows.GetTimes()[row])
+		return group != nil && !r.AcceptsPartialGroups && !isUnique && !isDivided
 	}), nil
 }
 

@@ -65,8 +65,7 @@ func (s *Store) lookUpSearchedObject(ctx context.Context, entry *catalog.Part) (
 
 // checkMissingRows returns nil once only an accepted loss can have a row that the ascending storedRows lacks.
 func (s *Store) checkMissingRows(ctx context.Context, search *rowSearch, storedRows []uint32) error {
-	hasLoss := slices.ContainsFunc(search.losses, func(lost lostParts) bool { return len(lost.parts) > 0 })
-	if len(search.unreadableParts) == 0 && !hasLoss {
+	if len(search.unreadableParts) == 0 && !search.hasAcceptedLoss() {
 		return nil
 	}
 	missingRows := search.listMissingRows(storedRows)
@@ -89,6 +88,10 @@ func (s *Store) checkMissingRows(ctx context.Context, search *rowSearch, storedR
 		}
 	}
 	return nil
+}
+
+func (r *rowSearch) hasAcceptedLoss() bool {
+	return slices.ContainsFunc(r.losses, func(lost lostParts) bool { return len(lost.parts) > 0 })
 }
 
 // listMissingRows returns a selector for each row that the ascending storedRows lacks.
