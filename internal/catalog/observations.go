@@ -25,6 +25,7 @@ type Observations struct {
 	Rejoining     map[model.NodeID]RejoiningReplicas `cbor:"-"`
 	// IsBucketUnusable means that the bucket is unreachable, is configured on no node, or lacks the objects.
 	IsBucketUnusable bool `cbor:"-"`
+	HasBucket        bool `cbor:"-"` // One is configured.
 }
 
 // RejoiningReplicas names the replicas of a node that have restarted and cannot vote yet.

@@ -190,7 +190,7 @@ func (s *State) DescribePendingRepair(roles Roles, observations Observations) st
 	if roles&(RoleHot|RoleWarm) == 0 {
 		return ""
 	}
-	check := copyCheck{observations: observations, quorumSize: min(s.getQuorumSize(), s.countHalfEmptyDisks())}
+	check := s.newCopyCheck(observations, min(s.getQuorumSize(), s.countHalfEmptyDisks()))
 	for _, part := range s.parts.local.Scan {
 		if check.lacksCopy(part, s.isMember) && len(part.Locations) > 0 {
 			return fmt.Sprintf("part=%d lacks a copy", part.ID)

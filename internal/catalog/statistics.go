@@ -34,13 +34,12 @@ func (s *State) ComputeObservedStatistics(observations Observations) Statistics 
 	var statistics Statistics
 	pins, pinnedEpochs := clonePins(s.pins), s.listPinnedEpochs()
 	parts, nodes, shards := s.parts.byID.Copy(), maps.Clone(s.nodes), slices.Clone(s.shards)
-	quorumSize := s.getQuorumSize()
+	check := s.newCopyCheck(observations, s.getQuorumSize())
 	s.mutex.Unlock()
 	for _, pinsOfTenant := range pins {
 		statistics.PinCount += pinsOfTenant.Count
 	}
 	isHealthy := func(id model.NodeID) bool { return observations.IsHealthy(nodes[id]) }
-	check := copyCheck{observations: observations, quorumSize: quorumSize}
 	for _, part := range parts.Scan {
 		if check.lacksCopy(part, isHealthy) {
 			statistics.UnderReplicated++
@@ -83,14 +82,22 @@ func (u *TierUsage) add(part *Part) {
 type copyCheck struct {
 	observations Observations
 	quorumSize   int
-	// Only the parts after the first with both an object and a file need quorumSize files. That excludes a cluster
-	// without a bucket, and the parts of earlier releases, which are uploaded from the newest.
+	// hasUploads means that flushes get quorumSize files.
+	hasUploads bool
+	// Of the merged parts, only those after the first with both an object and a file need quorumSize files. That excludes
+	// the parts of earlier releases, which are uploaded from the newest.
 	isWriteThrough bool
+}
+
+func (c *contents) newCopyCheck(observations Observations, quorumSize int) copyCheck {
+	hasUploads := observations.HasBucket && c.ClusterVersion >= model.Version050
+	return copyCheck{observations: observations, quorumSize: quorumSize, hasUploads: hasUploads}
 }
 
 func (c *copyCheck) lacksCopy(part *Part, isCounted func(model.NodeID) bool) bool {
 	c.isWriteThrough = c.isWriteThrough || part.HasObject() && len(part.Locations) > 1
-	needsQuorum := c.isWriteThrough && !part.HasObject() && !part.IsMerged
+	isOfFlush := part.Kind == Flushed || part.Kind == BatchIndex
+	needsQuorum := (c.isWriteThrough || c.hasUploads && isOfFlush) && !part.HasObject() && !part.IsMerged
 	return !c.observations.IsReplicated(part, isCounted) ||
 		needsQuorum && c.observations.CountFiles(part, isCounted) < c.quorumSize
 }

@@ -15,7 +15,7 @@ func AddReports(
 	observations catalog.Observations, nodes []*catalog.Node, reports map[string]NodeFailures,
 ) catalog.Observations {
 	observations.DamagedCopies = ListDamagedCopies(reports)
-	observations.IsBucketUnusable = len(listBucketReaders(nodes, reports)) == 0
+	observations.HasBucket, observations.IsBucketUnusable = HasObjectStore(reports), len(listBucketReaders(nodes, reports)) == 0
 	observations.UnusableNodes = map[model.NodeID]bool{}
 	observations.Rejoining = map[model.NodeID]catalog.RejoiningReplicas{}
 	for _, node := range nodes {

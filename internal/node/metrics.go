@@ -61,6 +61,7 @@ func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {
 		n.options.Name: {Storage: storageFailures},
 	})
 	observations.IsBucketUnusable = n.mover.IsBucketMissing() // This node's own failures can have a local cause.
+	observations.HasBucket = n.objectMonitor.Client != nil
 	statistics := state.ComputeObservedStatistics(observations)
 	for tier, usage := range statistics.Tiers {
 		labels := prometheus.Labels{"tier": model.Tier(tier).String()}

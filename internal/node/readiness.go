@@ -158,6 +158,7 @@ func (n *node) checkCaughtUp() error {
 	if !n.directory.hasMarker(newMemberFileName) {
 		return nil
 	}
+	observations.HasBucket = n.objectMonitor.Client != nil
 	if repair := state.DescribePendingRepair(member.Roles, observations); repair != "" {
 		return fmt.Errorf("the node is new, and the cluster is being repaired: %s", repair)
 	}

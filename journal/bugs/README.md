@@ -58,6 +58,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Small cases of the read APIs](read-api-small-cases.md)
 - [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
+- [A resend doubled the surviving lines of a batch that a merge had divided](resend-doubles-divided-batch.md)
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
@@ -79,6 +80,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A restore could select the backup of an abandoned attempt at a new cluster](abandoned-attempt-is-restored.md)
 - [Abandoned backups lost their objects, or were not recognized](abandoned-backup-cases.md)
+- [An erasure waited for the merge of a lost flushed part](absent-flush-blocks-erasure.md)
 - [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
 - [A request got 200 although some of it was ignored](acknowledged-request-partly-ignored.md)
 - [Lost nodes acknowledged batches after the stated gap](acknowledgements-after-a-recovery.md)
@@ -246,6 +248,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The fault suite could not see a watermark that passes a late process](fault-suite-lacks-an-old-agent.md)
 - [`finalize-upgrade` revived targets that had been replaced](finalize-revives-replaced-targets.md)
 - [`finalize-upgrade` succeeded directly after a member had stopped](finalize-upgrade-after-a-stop.md)
+- [`under_replicated` ignored the third file of a new cluster's flushes](first-flushes-need-no-third-file.md)
 - [The retry of a stored first heartbeat got 400](first-heartbeat-retry-is-refused.md)
 - [A known instance's first logs were not awaited](first-logs-of-known-instance.md)
 - [A query was covered before the first records of a service's signal](first-signal-of-service-is-estimated.md)

@@ -65,8 +65,10 @@ func (p *pass) planUploads(diskParts []*catalog.Part) {
 	uploadsFlushes := point.HasWaited(catalog.FlushUploadDelay, p.leaseTime)
 	for _, entry := range slices.Backward(diskParts) {
 		// A batch index needs its object no sooner than the rows of its flush, and its shard often merges it before.
+		// The object also repairs one that lacks a required file.
 		isNewIndex := entry.Kind == catalog.BatchIndex && !point.Includes(entry) &&
-			p.leaseTime-entry.CreatedAt < min(p.options.MergeDelay, catalog.FlushUploadDelay)
+			p.leaseTime-entry.CreatedAt < min(p.options.MergeDelay, catalog.FlushUploadDelay) &&
+			(p.thirdFilePolicy != bucket.RequiredThirdFile || p.classifyFiles(entry).durableCount >= catalog.MaxFileCount)
 		if entry.AwaitsUpload() && !isNewIndex || uploadsFlushes && point.AwaitsObject(entry) {
 			partsBySide[point.Includes(entry)] = append(partsBySide[point.Includes(entry)], entry)
 		}

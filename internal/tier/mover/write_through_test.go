@@ -526,3 +526,27 @@ func TestScrubDoesNotTakeAnObjectThatIsNotVisibleYetForDamaged(t *testing.T) {
 		t.Errorf("restored_object_count=%v, expected 0", count)
 	}
 }
+
+func TestFirstFlushNeedsThreeCopiesWithFiveVoters(t *testing.T) {
+	c := newTestCluster(t, Options{MergeDelay: time.Hour}, repeatNode(5, nodeConfig{roles: hotAndWarm})...)
+	c.assignFiveVoters()
+	index := c.flushBatchIndex(model.Hot, c.buildBlock("a", 0, 10))
+	countUnderReplicated := func(observations catalog.Observations) int {
+		return c.state.ComputeObservedStatistics(observations).UnderReplicated - c.state.ComputeStatistics().UnderReplicated
+	}
+	for hasBucket, expected := range map[bool]int{true: 1, false: 0} {
+		observations := catalog.Observations{HasBucket: hasBucket, DamagedCopies: map[model.CopyID]bool{index.Locations[0].Copy: true}}
+		if count := countUnderReplicated(observations); count != expected {
+			t.Errorf("has_bucket=%t: under_replicated=%d, expected %d", hasBucket, count, expected)
+		}
+	}
+	lostLocation := index.Locations[0]
+	if lostLocation.Node == c.getPlanner().NodeID {
+		lostLocation = index.Locations[1]
+	}
+	c.destroyNodes(lostLocation.Node)
+	c.waitUntil("the index has an object", func() bool { return c.state.GetPart(index.ID).HasObject() })
+	if age := c.state.GetLeaseTime() - index.CreatedAt; age >= catalog.FlushUploadDelay {
+		t.Errorf("the upload has waited for lease_time=%s", age)
+	}
+}
