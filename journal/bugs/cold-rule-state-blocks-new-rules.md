@@ -13,4 +13,4 @@ conflicts, and it searches all. A first fix kept that time in memory, which a no
 
 **Cost.** 5 bytes of the catalog for each group.
 
-**Test.** `TestNewIncidentsAndGroupsNeedNoColdRecord` and `TestGroupKeepsItsCreationTimeThroughEdits`.
+**Test.** `TestNewIncidentsAndGroupsNeedNoColdRecord` and `TestGroupKeepsItsCreationTimeThroughEdits`. A variant of the first that restarts each node after the creation failed with the first fix, and passes.

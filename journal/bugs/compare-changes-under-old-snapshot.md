@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Such a comparison needs a new snapshot.
 
-**Test.** `checkPinnedRead` in the rolls of `test/upgrade`.
+**Test.** `TestRelease050RollsToThisOneAndBack`, seen failing.
