@@ -3,6 +3,8 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -42,6 +44,59 @@ func (h *Host) handleEntry(_ context.Context, request entryRequest) (entryRespon
 	return entryResponse{Term: entry.GetTerm(), Type: entry.GetType(), Data: entry.GetData()}, err
 }
 
+func (h *Host) fetchEntry(peer model.Peer, request entryRequest) (entryResponse, error) {
+	ctx, cancel := context.WithTimeout(h.ctx, entryTimeoutFactor*h.options.ElectionTimeout)
+	defer cancel()
+	return rpc.Invoke[entryRequest, entryResponse](ctx, h.options.Transport, h.resolvePeer(peer), rpc.Bulk, methodEntry, request)
+}
+
+// repairClosedLog restores the entries whose data is corrupt from the peers, and reports whether it has restored any.
+// The header of such a record is unverified. But only the original bytes have its checksum, so no record that was a
+// vote, or another entry, is replaced.
+func (h *Host) repairClosedLog() (hasRestored bool) {
+	intactRecords := replay{groups: map[GroupID]*replayedGroup{}}
+	damagedRecords, err := wal.FindDamagedRecords(h.options.FileSystem, intactRecords.addRecord)
+	for index := 0; index < len(damagedRecords) && err == nil; index++ {
+		err = h.restoreRecord(&damagedRecords[index], &intactRecords)
+		hasRestored = hasRestored || err == nil
+	}
+	if err != nil {
+		h.options.Logger.Warn("a corrupt log record could not be restored", "error", err)
+	}
+	return hasRestored
+}
+
+func (h *Host) restoreRecord(damaged *wal.DamagedRecord, intactRecords *replay) error {
+	record, err := decodeEntryRecord(damaged.Contents)
+	if err != nil {
+		return err
+	}
+	header := damaged.Contents[:len(damaged.Contents)-len(record.entry.GetData())]
+	for _, peer := range intactRecords.getGroup(record.group).listPeers() {
+		if peer.ID == h.options.Transport.Self().ID {
+			continue
+		}
+		response, err := h.fetchEntry(peer, entryRequest{record.group, record.entry.GetIndex()})
+		if err == nil && damaged.Restore(h.options.FileSystem, slices.Concat(header, response.Data)) == nil {
+			h.options.Logger.Warn("a corrupt log entry was replaced with the copy of a peer",
+				"group", record.group, "index", record.entry.GetIndex(), "peer", peer.ID)
+			return nil
+		}
+	}
+	return fmt.Errorf("no reachable peer has an entry with the checksum of the record at position=%d", damaged.Position)
+}
+
+// listPeers returns the voters of the newest membership.
+func (g *replayedGroup) listPeers() []model.Peer {
+	newest := g.state.Snapshot.Membership
+	for _, candidate := range g.memberships {
+		if candidate.Index > newest.Index {
+			newest = candidate
+		}
+	}
+	return newest.listPeers(false)
+}
+
 // repairEntry appends a peer's copy of the corrupt entry at index to the log. It must not run on the loop. The corrupt
 // record stays in its segment, where VerifyFiles finds it.
 func (s *logStore) repairEntry(index uint64) (*pb.Entry, error) {
@@ -56,10 +111,7 @@ func (s *logStore) repairEntry(index uint64) (*pb.Entry, error) {
 		return nil, err
 	}
 	for _, peer := range peers {
-		ctx, cancel := context.WithTimeout(h.ctx, entryTimeoutFactor*h.options.ElectionTimeout)
-		response, err := rpc.Invoke[entryRequest, entryResponse](
-			ctx, h.options.Transport, h.resolvePeer(peer), rpc.Bulk, methodEntry, entryRequest{s.group, index})
-		cancel()
+		response, err := h.fetchEntry(peer, entryRequest{s.group, index})
 		if err != nil {
 			continue
 		}

@@ -26,7 +26,7 @@ func (c *testCluster) corruptEntry(node *testNode, index uint64) {
 		for _, name := range names {
 			file, _ := node.disk.OpenFile(name)
 			contents, _ := io.ReadAll(io.NewSectionReader(file, 0, 1<<20))
-			if offset := bytes.Index(contents, []byte(corruptibleData)); offset >= 0 {
+			if offset := bytes.LastIndex(contents, []byte(corruptibleData)); offset >= 0 {
 				_, _ = file.WriteAt([]byte("X"), int64(offset))
 			}
 		}

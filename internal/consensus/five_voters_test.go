@@ -194,6 +194,7 @@ func TestCorruptLogBesideADownVoterStopsNoGroupOfFive(t *testing.T) {
 	c.commit(testGroup, "later") // A corrupt last batch would count as torn.
 	c.waitForEntry(testGroup, "later", corrupt)
 	stopNodes(corrupt, down)
+	corrupt.corruptEntryHeader(entryIndexOffset) // A peer could restore the data alone.
 	if _, err := corrupt.open(); !errors.Is(err, ErrStaleDisk) {
 		t.Fatalf("error=%v, expected %v", err, ErrStaleDisk)
 	}

@@ -135,7 +135,10 @@ func Open(options Options) (_ *Host, err error) {
 	}
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
 	h.metrics = newMetrics(h)
-	if err := h.recoverFromDisk(); err != nil {
+	if err = h.recoverFromDisk(); isCorruption(err) && h.repairClosedLog() {
+		err = h.recoverFromDisk()
+	}
+	if err != nil {
 		return nil, classifyDiskError(err)
 	}
 	h.startOutsideStampCheck()

@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -121,4 +123,23 @@ func TestMajorityWithoutAZoneWitnessCommitsAfterAChangeOfTheFailedVoters(t *test
 		}
 	}
 	knownbugtest.ExpectFailure(t, "zone_swap_stalls_majority", violation)
+}
+
+// Another program takes all space that the nodes free, so every write fails.
+func TestGroupCommitsWhileMostDisksStayFull(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commit(testGroup, "before")
+	for _, node := range c.nodes[1:] {
+		node.disk.SetErrors(syscall.ENOSPC, nil)
+	}
+	violation := errors.New("all nodes run, but the group commits nothing until an operator frees space")
+	for deadline := time.Now().Add(8 * testElectionTimeout); violation != nil && time.Now().Before(deadline); {
+		if time.Sleep(10 * time.Millisecond); c.tryCommit(testGroup, "while full") != 0 {
+			violation = nil
+		}
+	}
+	c.nodes[1].disk.SetErrors(nil, nil)
+	c.commit(testGroup, "after")
+	c.waitForEntry(testGroup, "before", c.nodes[:2]...)
+	knownbugtest.ExpectFailure(t, "full_disks_need_operator", violation)
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -132,18 +133,85 @@ func TestLostNodeFindsDivergenceOnlyIfItsGroupLacksAnEntry(t *testing.T) {
 	}
 }
 
+// stopWithCorruptEntry stops node with a corrupt entry before the last batch of its log, where it would count as torn.
+func (c *testCluster) stopWithCorruptEntry(node *testNode) (index uint64) {
+	index = c.commit(testGroup, corruptibleData)
+	c.corruptEntry(node, index)
+	c.commit(testGroup, "later")
+	c.waitForEntry(testGroup, "later", c.nodes...)
+	node.stop()
+	return index
+}
+
+// tryOpen returns the error of a start, and leaves the node stopped.
+func (n *testNode) tryOpen() error {
+	host, err := n.open()
+	if err == nil {
+		host.Close()
+	}
+	_ = n.transport.Close()
+	return err
+}
+
+// corruptEntryHeader changes the byte at offset from the data of the entry that corruptEntry has changed.
+func (n *testNode) corruptEntryHeader(offset int) {
+	names, _ := n.disk.ListFiles()
+	for _, name := range names {
+		file, _ := n.disk.OpenFile(name)
+		contents, _ := wal.ReadFile(file)
+		if start := bytes.Index(contents, []byte("X"+corruptibleData[1:])); start >= 0 {
+			_, _ = file.WriteAt([]byte{contents[start+offset] ^ 1}, int64(start+offset))
+		}
+	}
+}
+
+// The offsets of two varints of an entry record from its data.
+const entryIndexOffset, entryTypeOffset = -2, -1
+
 func TestLogWithACorruptEntryOpens(t *testing.T) {
 	c := startCluster(t, 3)
 	node := c.nodes[0]
-	c.corruptEntry(node, c.commit(testGroup, corruptibleData))
-	c.commit(testGroup, "later") // A corrupt last batch would count as torn.
-	c.waitForEntry(testGroup, "later", node)
-	node.stop()
-	host, err := node.open()
-	if err == nil {
+	index := c.stopWithCorruptEntry(node)
+	c.nodes[1].stop()
+	c.waitUntil("the log opens", func() bool {
+		host, err := node.open()
+		if err != nil {
+			_ = node.transport.Close()
+			return false
+		}
+		host.Start()
 		node.host.Store(host)
-	} else {
-		_ = node.transport.Close()
+		return true
+	})
+	c.commit(testGroup, "after")
+	if data, err := node.readData(index); data != corruptibleData {
+		t.Errorf("data=%q and error=%v, expected %q", data, err, corruptibleData)
 	}
-	knownbugtest.ExpectFailure(t, "damaged_entry_discards_node", err)
+	if err := node.host.Load().VerifyFiles(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCorruptEntryIsReplacedOnlyByItsOriginalBytes(t *testing.T) {
+	for name, injectFault := range map[string]func(*testCluster){
+		"another index": func(c *testCluster) { c.nodes[0].corruptEntryHeader(entryIndexOffset) },
+		"another type":  func(c *testCluster) { c.nodes[0].corruptEntryHeader(entryTypeOffset) },
+		"no peer":       func(c *testCluster) { stopNodes(c.nodes[1:]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3)
+			c.stopWithCorruptEntry(c.nodes[0])
+			injectFault(c)
+			if err := c.nodes[0].tryOpen(); !errors.Is(err, ErrStaleDisk) {
+				t.Errorf("error=%v, expected %v", err, ErrStaleDisk)
+			}
+		})
+	}
+}
+
+func TestLogWithACorruptRecordHeaderOpens(t *testing.T) {
+	c := startCluster(t, 3)
+	c.stopWithCorruptEntry(c.nodes[0])
+	c.nodes[0].corruptEntryHeader(entryIndexOffset)
+	knownbugtest.ExpectFailure(t, "damaged_entry_discards_node", c.nodes[0].tryOpen())
 }

@@ -92,12 +92,20 @@ func appendRecord(buffer []byte, segments [][]byte) []byte {
 
 // getRecordSize returns the size of the record at the start of data, or zero if it is invalid.
 func getRecordSize(data []byte) int {
+	sizeBytes := readRecordSize(data)
+	if sizeBytes == 0 || binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:sizeBytes], castagnoliTable) {
+		return 0
+	}
+	return sizeBytes
+}
+
+// readRecordSize is getRecordSize without the checksum.
+func readRecordSize(data []byte) int {
 	if len(data) < recordHeaderBytes {
 		return 0
 	}
 	sizeBytes := int(binary.LittleEndian.Uint32(data[4:]))
-	if sizeBytes < recordHeaderBytes || sizeBytes > len(data) ||
-		binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:sizeBytes], castagnoliTable) {
+	if sizeBytes < recordHeaderBytes || sizeBytes > len(data) {
 		return 0
 	}
 	return sizeBytes

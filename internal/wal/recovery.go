@@ -143,6 +143,15 @@ func findLastBatch(data []byte, start Position) (last batchHeader, validBytes in
 
 // decodeBatch returns the records of the batch at the start of data. They are nil if the batch is invalid.
 func decodeBatch(data []byte, position Position) (batchHeader, []Location, error) {
+	header, records, err := splitBatch(data, position)
+	if slices.ContainsFunc(records, func(record Location) bool { return getRecordSize(data[record.Position-position:]) == 0 }) {
+		records = nil
+	}
+	return header, records, err
+}
+
+// splitBatch is decodeBatch, except that it does not compare the contents of the records with their checksums.
+func splitBatch(data []byte, position Position) (batchHeader, []Location, error) {
 	header, isValid := decodeBatchHeader(data, position)
 	if isValid && header.version != formatVersion {
 		return header, nil, fmt.Errorf("write-ahead log has format_version=%d, expected %d",
@@ -153,7 +162,7 @@ func decodeBatch(data []byte, position Position) (batchHeader, []Location, error
 	}
 	records, checksum := []Location{}, uint32(0)
 	for offset, end := batchHeaderBytes, batchHeaderBytes+int(header.bodyBytes); offset < end; {
-		sizeBytes := getRecordSize(data[offset:end])
+		sizeBytes := readRecordSize(data[offset:end])
 		if sizeBytes == 0 {
 			return header, nil, nil
 		}

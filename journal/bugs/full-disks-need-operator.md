@@ -17,4 +17,7 @@ Status: limit
 So the log's preallocated and spare segments already carry the catalog through a single filling. A program that goes on writing takes those, and would take the ballast's space too, as it takes that of evicted parts.
 The file was not kept.
 
-**Test.** `TestAllDisksFullIsReportedOnEveryInterface` shows that every interface names the disk.
+While no majority can write, an acknowledgement cannot be durable, so 503 is the only right answer.
+
+**Test.** `TestAllDisksFullIsReportedOnEveryInterface` shows that every interface names the disk. `TestGroupCommitsWhileMostDisksStayFull` is expected to fail, and
+shows that the group resumes once one disk has space.

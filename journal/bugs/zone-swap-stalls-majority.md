@@ -8,11 +8,21 @@ Status: limit
 
 **Fix so far.** A third witness in X's zone, which does not exist if X is alone there.
 
-**Options for the rest.** None was built, because each gives up a promise:
+**Failed attempt.** X ended its suspension by itself once a suspended voter was back and all witnesses were silent. The wait was gone. But in a test of five voters with the
+second history below, the group lost an acknowledged entry in 3 of 3 runs, so the change was dropped.
+
+**No protocol among these nodes avoids the wait.** Let a1 and a2 be down, let X, B and C have committed since, and let D be X's disk.
+
+1. X reboots from D. X, B and C must continue, or every reboot during a zone outage needs an operator.
+2. B and C are cut off from X, and a1 and a2 return. Suppose that X, a1 and a2 acknowledge a batch. They then fail, and X starts from a copy of D and reaches B and C.
+
+X, B and C have the same disks, memory and messages in both. So they continue in the second too, without the batch. Further nodes in the zone of a1, or of B, are unreachable
+together with those, so only a second node in X's zone, or the bucket, could tell the two apart.
+
+**Other options.** Each gives up a promise:
 
 | Option | Why not |
 |---|---|
-| X releases by itself, or through a1 and a2 | The three then commit. B and C still confirm the suspension to an older copy of X's disk, and those three elect a leader without the entries. `TestOldDiskWhoseSuspensionOnlyItsZoneHasReleasedLosesNoEntry` has that history. |
 | The suspension expires | B and C would have to forget it, and X's reboot during a long zone outage would need an operator again. |
 | The bucket as the third witness | A stale read confirms a released suspension, and an outage of the bucket blocks the reboot. |
 | No suspension without a zone witness | A reboot of X during a zone outage then waits instead. That needs three failed machines, and this wait needs four. |
