@@ -19,6 +19,8 @@ type State struct {
 	contents
 	twin    twinState
 	maskers maskerCache
+
+	savedVersion model.ClusterVersion // See NewLocalCopy. It is immutable.
 }
 
 type contents struct {
@@ -96,6 +98,16 @@ type scalars struct {
 func NewState() *State {
 	s := &State{}
 	s.contents = newContents(&s.twin)
+	return s
+}
+
+// NewLocalCopy returns the empty State of a node that has seen savedVersion in an earlier run. That is its cluster
+// version until it has loaded the catalog, because a cluster version never falls.
+func NewLocalCopy(savedVersion model.ClusterVersion) *State {
+	s := NewState()
+	if savedVersion > model.MinClusterVersion { // A node saves the minimum for a lower version too.
+		s.savedVersion = savedVersion
+	}
 	return s
 }
 

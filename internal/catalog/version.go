@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -132,7 +133,9 @@ func checkEpochVersion(epoch *Epoch) error {
 }
 
 // GetClusterVersion returns the version whose commands, messages and formats every member can read.
-func (s *State) GetClusterVersion() model.ClusterVersion { return s.getScalars().ClusterVersion }
+func (s *State) GetClusterVersion() model.ClusterVersion {
+	return cmp.Or(s.getScalars().ClusterVersion, s.savedVersion)
+}
 
 func (c *contents) upgradeToVersion030() {
 	if epoch := c.getNewestEpoch(); epoch != nil && c.ClusterVersion < model.Version030 {

@@ -43,7 +43,9 @@ type catalogAccess struct {
 }
 
 func newCatalogAccess(options Options) *catalogAccess {
-	access := &catalogAccess{options: options, state: catalog.NewState(), loadedFencing: loadFencingFile(options)}
+	access := &catalogAccess{
+		options: options, state: catalog.NewLocalCopy(options.SavedClusterVersion), loadedFencing: loadFencingFile(options),
+	}
 	access.addresses.entries = map[model.NodeID]announcement{}
 	access.savedAddresses.Store(&options.SavedAddresses)
 	access.feedTime.Store(&time.Time{})

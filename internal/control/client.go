@@ -35,6 +35,8 @@ type Options struct {
 	SaveMembership func(clusterID uint64, addresses []string) error
 	// SaveClusterVersion durably records the cluster version. It is called often, also with an unchanged one. Optional.
 	SaveClusterVersion func(model.ClusterVersion) error
+	// SavedClusterVersion is the last value of SaveClusterVersion, or zero.
+	SavedClusterVersion model.ClusterVersion
 	// ReportShards returns the progress of the shards that this node leads. Optional.
 	ReportShards func() []ShardReport
 	// ListSpreadTenants returns the tenants that have an applied spread batch beyond the newest epoch. Optional.

@@ -188,7 +188,8 @@ func (c *catalogAccess) ConfirmRedaction(ctx context.Context, shard model.ShardI
 	if c.hasAcknowledgedState() {
 		return nil
 	}
-	if version := c.state.GetClusterVersion(); version != 0 && version < model.Version060 {
+	// The saved version of a node without the catalog can precede a finalization.
+	if c.state.GetCluster().ID != 0 && c.state.GetClusterVersion() < model.Version060 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)

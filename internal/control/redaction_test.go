@@ -72,7 +72,9 @@ func TestOneOfConcurrentChangesOfARevisionSucceeds(t *testing.T) {
 func TestLeaderWithoutTheCatalogLearnsOfAnAcknowledgedRule(t *testing.T) {
 	t.Parallel()
 	nodes := startFencedCatalog(t)
-	staleView := newCatalogAccess(nodes[2].options)
+	options := nodes[2].options
+	options.SavedClusterVersion = model.Version050
+	staleView := newCatalogAccess(options)
 	staleView.host.Store(nodes[2].host)
 	confirmWithRetries := func(tenant string) {
 		waittest.WaitForSuccess(t, time.Minute, func() error { return staleView.ConfirmRedaction(t.Context(), 0, tenant) })

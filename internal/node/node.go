@@ -207,6 +207,7 @@ func (n *node) createControl() error {
 		SaveDuplicate:        func(isSet bool) error { return n.directory.saveMarker(duplicateFileName, isSet) },
 		RedactionFencePath:   n.directory.getPath(redactionFenceFileName),
 		FencingPath:          n.directory.getPath(fencingFileName),
+		SavedClusterVersion:  n.directory.identity.ClusterVersion,
 		SeedAddresses:        n.options.JoinAddresses,
 		SavedAddresses:       n.directory.identity.CatalogAddresses,
 		ReportShards:         func() []control.ShardReport { return n.shards.ReportShards() },

@@ -428,6 +428,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A late source was listed as current after an empty batch](late-source-is-current-after-empty-batch.md)
 - [One late stream delays the alerts of every service](late-stream-delays-rules-of-other-services.md)
 - [A partitioned or paused leader ignored an acknowledged redaction rule](leader-without-catalog-ignores-redaction-rule.md)
+- [A shard leader without the catalog stored batches as at the oldest cluster version](leader-without-catalog-uses-oldest-version.md)
 - [A lease of 290 years expired in 1732](lease-overflows-expiry-time.md)
 - [Two checkers had been loosened after they failed](lenient-promise-checkers.md)
 - [An erasure with `--service` masked the alerts of other services](limited-erasure-masks-alerts-of-other-services.md)
