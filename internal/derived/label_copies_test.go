@@ -129,6 +129,16 @@ func TestResultOfExpiredLogsIsReportedOnlyForASelectedService(t *testing.T) {
 	}
 }
 
+func TestLimitedErasureReportsAChangedCopyUnderTheSelectedName(t *testing.T) {
+	masker := prepareResultMasker(t, redact.Rule{Attribute: "email"}, []string{"checkout"}, `email="`+erasedAddress+`"`,
+		newRecordingRule("r", `sum by (email) (count_over_time({service_name=~".+"} | pattern "<_>=<email>" [1m]))`))
+	for value, expected := range map[string]bool{`"` + erasedAddress + `"`: true, `"ravi@example.com"`: false} {
+		if isMasked, isReported := eraseRecordedLabel(t, masker, "email", value); isMasked || isReported != expected {
+			t.Errorf("value=%s has is_masked=%v and is_reported=%v, expected false and %v", value, isMasked, isReported, expected)
+		}
+	}
+}
+
 func TestShortNumberOfADeletedRuleIsReported(t *testing.T) {
 	masker := prepareResultMasker(t, redact.Rule{Attribute: "cvv"}, nil, "cvv=737", newRecordingRule("other", "m"))
 	var violation error

@@ -2,6 +2,7 @@ package redact
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -10,33 +11,54 @@ import (
 	"github.com/epochstore/epochstore/internal/logtemplate"
 )
 
-// A log template ends after a number of words, without a truncationMark. A redaction rule scans no stored row, so it takes
-// the end of such a template for a truncation. An erasure collects the templates that have cut a value instead.
+// A log template ends after a number of words, without a truncationMark. A redaction rule scans no stored row, so only the
+// lines that a report quotes show it which value a template has cut. An erasure collects such templates instead.
 
-// cutTemplate is a template, or its message, whose last valueBytes can start a value of several words.
+// cutTemplate is a template, or its message, whose last valueBytes start a value of several words.
 type cutTemplate struct {
 	text       []byte
 	valueBytes int
 }
 
-// appendCutTemplates appends those that value has as the operand of a filter, or under their field's name.
-func (m *Masker) appendCutTemplates(templates []cutTemplate, value gjson.Result, isTemplate bool) []cutTemplate {
-	if value.Type == gjson.JSON {
-		isFilter := value.IsObject() && value.Get("field").Str == block.ColumnTemplate
-		for key, child := range value.ForEach {
-			templates = m.appendCutTemplates(templates, child,
-				value.IsArray() && isTemplate || key.Str == block.ColumnTemplate || isFilter && key.Str == "value")
+// findCutTemplates returns the full templates of document that end with the first words of one of its matches.
+func (m *Masker) findCutTemplates(document gjson.Result) (cutTemplates []cutTemplate) {
+	var templates, texts []string
+	visitStrings(document, false, func(text string, isTemplate bool) {
+		texts = append(texts, text)
+		for end := 1; isTemplate && end <= len(text); end++ {
+			if (end == len(text) || strings.HasPrefix(text[end:], ": ")) && logtemplate.IsFull(text[:end]) {
+				templates = append(templates, text[:end])
+			}
 		}
-		return templates
+	})
+	var matches valueSet
+	for index := 0; templates != nil && index < len(texts); index++ {
+		for _, match := range m.appendMatchRanges(nil, []byte(texts[index])) {
+			matches = append(matches, texts[index][match.start:match.end])
+		}
 	}
-	for end := 1; isTemplate && end <= len(value.Str); end++ {
-		if text := value.Str[:end]; (end == len(value.Str) || strings.HasPrefix(value.Str[end:], ": ")) && logtemplate.IsFull(text) {
-			if valueBytes := m.measurePatternPrefix([]byte(text+" ")) - 1; valueBytes > 0 {
-				templates = append(templates, cutTemplate{[]byte(text), valueBytes})
+	slices.Sort(matches)
+	for _, template := range slices.Compact(slices.Sorted(slices.Values(templates))) {
+		for start := range len(template) {
+			if !isInsideWord(template, start) && matches.hasPrefix(template[start:]+" ") {
+				cutTemplates = append(cutTemplates, cutTemplate{[]byte(template), len(template) - start})
+				break
 			}
 		}
 	}
-	return templates
+	return cutTemplates
+}
+
+// visitStrings calls visit for each string in value. A template is the operand of a filter, or has its field's name.
+func visitStrings(value gjson.Result, isTemplate bool, visit func(text string, isTemplate bool)) {
+	if value.Type != gjson.JSON {
+		visit(value.Str, isTemplate)
+		return
+	}
+	isFilter := value.IsObject() && value.Get("field").Str == block.ColumnTemplate
+	for key, child := range value.ForEach {
+		visitStrings(child, value.IsArray() && isTemplate || key.Str == block.ColumnTemplate || isFilter && key.Str == "value", visit)
+	}
 }
 
 func (m *Masker) appendCutTemplateRanges(ranges []byteRange, text []byte) []byteRange {

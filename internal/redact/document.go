@@ -98,7 +98,7 @@ func (m *Masker) WithValuesOf(document []byte) *Masker {
 	}
 	result := *m
 	if !m.isErasure && len(m.patterns) > 0 {
-		result.cutTemplates = m.appendCutTemplates(slices.Clip(m.cutTemplates), gjson.ParseBytes(document), false)
+		result.cutTemplates = slices.Concat(m.cutTemplates, m.findCutTemplates(gjson.ParseBytes(document)))
 	}
 	if !m.HasAttributeRule() {
 		return &result

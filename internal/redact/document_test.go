@@ -144,28 +144,31 @@ func TestShortKeySelectsNoOtherFieldOfADocument(t *testing.T) {
 
 func TestRuleMasksTheWordsOfAValueThatATemplateHasCut(t *testing.T) {
 	const sentence = "the card of the customer with the following full name "
-	masker := compileRules(t, redact.Rule{Pattern: `[A-Z]\w+ [A-Z]\w+ [A-Z]\w+`}, redact.Rule{Pattern: `\w+@example\.com`})
+	masker := compileRules(t, redact.Rule{Pattern: `[A-Z]\w+ [A-Z]\w+ [A-Z]\w+`}, redact.Rule{Pattern: `\w+@example\.com`},
+		redact.Rule{Pattern: `.*password.*`}, redact.Rule{Pattern: `[^,]+@[^,]+`})
 	for body, value := range map[string]string{
 		sentence + "Asha Devi Rao":                                               "Asha Devi",
 		`{"msg":"` + sentence + `Asha Devi Rao","err":"declined"}`:               "Asha Devi",
 		"the card 4 of the customer 5 with the full name of Asha Devi Rao":       "Asha",
 		`{"msg":"declined","err":"no card of the customer named Asha Devi Rao"}`: "Asha Devi",
+		sentence + "Asha Devi is unknown":                                        "",
 		"declined for Asha Devi":                                                 "",
 		sentence + "is unknown to us":                                            "",
 	} {
 		template := string(logtemplate.Append(nil, []byte(body)))
 		document, _ := json.Marshal(map[string]any{
+			"example":  body,
 			"summary":  "Logs " + strconv.Quote(template) + " rose.",
 			"evidence": []any{map[string]any{"field": "template", "op": "=", "value": template}},
 		})
 		expected := string(document)
 		if value != "" {
-			expected = strings.ReplaceAll(expected, value, redact.Mask)
+			expected = strings.NewReplacer("Asha Devi Rao", redact.Mask, value, redact.Mask).Replace(expected)
 		}
 		if actual, _ := masker.MaskJSON(document); string(actual) != expected {
 			t.Errorf("got %s, expected %s", actual, expected)
 		}
-		if actual, isChanged := masker.WithCollectedValues(nil).MaskJSON(document); isChanged {
+		if actual, _ := masker.WithCollectedValues(nil).MaskJSON(document); !strings.Contains(string(actual), value) {
 			t.Errorf("an erasure that has not collected the template has returned %s", actual)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/redact"
 )
 
 // checkAbsence returns an error if maskedText contains value.
@@ -24,4 +25,10 @@ func TestCardInsideALongerNumberIsMasked(t *testing.T) {
 func TestNameOfASenderIsMasked(t *testing.T) {
 	rows, _ := compileRules(t, cardRule).MaskBlock(decodeSeries(t, "till-"+card, encodeSeries(map[string]string{"__name__": "m"})))
 	knownbugtest.ExpectFailure(t, "sender_name_is_not_masked", checkAbsence(rows.GetOrigin(0).Source, card))
+}
+
+func TestTruncatedTextWithoutAMatchIsKept(t *testing.T) {
+	const text = "could not reserve stock because the warehouse gateway closed the connection…"
+	maskedText := compileRules(t, redact.Rule{Pattern: `.*password.*`}).MaskProse(text)
+	knownbugtest.ExpectFailure(t, "truncation_masks_unmatched_text", checkAbsence(maskedText, redact.Mask))
 }

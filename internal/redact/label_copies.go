@@ -153,7 +153,7 @@ func (f *copyFinder) applyRule(ctx context.Context, rule *RuleLabels, input labe
 		}
 		// A label that a series passes on has the mask of that series.
 		if hasChange = true; (rule.ReadsLogs || value != input.before[name]) && f.overlapsMask(rule, value) &&
-			!f.isSelectedLabel([]byte(name)) && f.findRanges([]byte(value)) == nil && !f.isMaskedCopy(rule, name, value) {
+			f.findRanges([]byte(value)) == nil && !f.isMaskedCopy(rule, name, value) {
 			f.collector.add(AttributeValue{Kind: KindCopy, Text: hashLabel(name, value)})
 		}
 	}
@@ -171,10 +171,10 @@ func (f *copyFinder) overlapsMask(rule *RuleLabels, value string) bool {
 	return !strings.Contains(rule.Text, value)
 }
 
-// isMaskedCopy reports whether maskDerivedLabels masks the whole label.
+// isMaskedCopy reports whether the label is a collected value that its name or maskDerivedLabels selects.
 func (f *copyFinder) isMaskedCopy(rule *RuleLabels, name, value string) bool {
 	source, _ := f.findResultLabelSource(f.provenance.rulesByName[rule.Name], name)
-	return source.attributeKey != "" && f.collector.isSeen[valueKey{KindValue, value}]
+	return (source.attributeKey != "" || f.isSelectedLabel([]byte(name))) && f.collector.isSeen[valueKey{KindValue, value}]
 }
 
 func countOccurrences(rows *block.Block, row int, text string) (count int) {

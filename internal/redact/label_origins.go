@@ -130,18 +130,6 @@ func (s labelSearcher) hasValue(text string) bool {
 	return hasValue
 }
 
-// isPartOfValue reports whether text is whole words of a collected value or match, and no short number.
-func (s labelSearcher) isPartOfValue(text string) bool {
-	const maxOccurrenceCount = 1024
-	if s.getPartIndex == nil || !isQuotable(text) || isShortNumber(text) {
-		return false
-	}
-	index := s.getPartIndex()
-	return slices.ContainsFunc(index.Lookup([]byte(foldText(text)), maxOccurrenceCount), func(start int) bool {
-		return !isInsideWord(index.Bytes(), start) && !isInsideWord(index.Bytes(), start+len(text))
-	})
-}
-
 // normalizeLabelName returns key as PromQL spells it.
 func normalizeLabelName(key string) string {
 	return strings.Map(func(character rune) rune {
@@ -166,7 +154,7 @@ func (s labelSearcher) searchSentLabels(seriesLabels map[string]string) {
 		if s.hasValue(value) {
 			s.addName(&s.matches.Explained, name, "")
 		}
-		if s.isPartOfValue(value) {
+		if s.isPartOfValue(value, isInsideWord) {
 			s.addName(&s.matches.Explained, name, partSuffix)
 		}
 	}
@@ -186,7 +174,7 @@ func (s labelSearcher) searchResult(seriesLabels map[string]string, hasExpiredLo
 			lacksRows && s.canHaveUncollectedValue(rules, name, value, isCopiedField):
 			s.addName(&s.matches.Derived, name, "")
 		case !s.hasValue(value):
-			if !slices.ContainsFunc(rules, func(rule RuleLabels) bool { return rule.canHaveLabel(name) }) && s.isPartOfValue(value) {
+			if !slices.ContainsFunc(rules, func(rule RuleLabels) bool { return rule.canHaveLabel(name) }) && s.isPartOfValue(value, isInsideWord) {
 				s.addName(&s.matches.Recorded, name, partSuffix)
 			}
 		case slices.ContainsFunc(rules, func(rule RuleLabels) bool { return rule.setsLabel(name) }):

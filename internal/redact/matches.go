@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode"
 )
 
 // A pattern also matches the data of other services and times. An erasure therefore collects each match that it masks
@@ -55,8 +57,43 @@ func (m *Masker) selectMatches(ranges []byteRange, firstIndex int, text []byte, 
 	return ranges
 }
 
+// isCollectedMatch reports whether text is a collected match, contains one or is inside one. A pattern such as \S+@\S+
+// also matches the punctuation around a value, which differs between a row and a sentence.
 func (m *Masker) isCollectedMatch(text string) bool {
-	return m.collectedMatches.hasValue(text) || m.collectedValues.hasValue(text)
+	if m.collectedMatches.hasValue(text) || m.collectedValues.hasValue(text) {
+		return true
+	}
+	folded := foldText(text)
+	for start := range len(folded) {
+		for _, values := range [...]valueSet{m.collectedMatches, m.collectedValues} {
+			if end := values.findEnd(folded, start); end > start && !isShortNumber(folded[start:end]) &&
+				!isInsideToken([]byte(folded), start) && !isInsideToken([]byte(folded), end) {
+				return true
+			}
+		}
+	}
+	return m.isPartOfValue(strings.TrimFunc(text, unicode.IsPunct), isInsideToken)
+}
+
+// isInsideToken is isInsideWord for words that one character of punctuation can join, as in k.ravi.
+func isInsideToken(text []byte, offset int) bool {
+	isJoint := func(index int) bool {
+		return index > 0 && index+1 < len(text) && strings.IndexByte("._+-@", text[index]) >= 0 &&
+			isAlphanumeric(text[index-1]) && isAlphanumeric(text[index+1])
+	}
+	return isInsideWord(text, offset) || isJoint(offset-1) || isJoint(offset)
+}
+
+// isPartOfValue reports whether text is inside a collected value or match, without dividing it, and is no short number.
+func (m *Masker) isPartOfValue(text string, divides func(value []byte, offset int) bool) bool {
+	const maxOccurrenceCount = 1024
+	if m.getPartIndex == nil || !isQuotable(text) || isShortNumber(text) {
+		return false
+	}
+	index := m.getPartIndex()
+	return slices.ContainsFunc(index.Lookup([]byte(foldText(text)), maxOccurrenceCount), func(start int) bool {
+		return !divides(index.Bytes(), start) && !divides(index.Bytes(), start+len(text))
+	})
 }
 
 func (p *pattern) normalizeMatch(match []byte) string {

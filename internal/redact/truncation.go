@@ -41,8 +41,8 @@ func (m *Masker) appendTruncatedRanges(ranges []byteRange, text []byte) []byteRa
 // measureValuePrefix returns the length of the longest suffix of text with which a selected value can start.
 func (m *Masker) measureValuePrefix(text []byte) (length int) {
 	appliesRules := !m.scope.needsCollectedMatch
-	if appliesRules {
-		length = m.measurePatternPrefix(text)
+	for index := 0; appliesRules && index < len(m.patterns); index++ {
+		length = max(length, measureMatchPrefix(m.patterns[index].program, text))
 	}
 	folded := foldText(text)
 	for start := range len(text) - length {
@@ -53,13 +53,6 @@ func (m *Masker) measureValuePrefix(text []byte) (length int) {
 				(m.quotedValues.hasPrefix(rest) || m.documentValues.hasPrefix(rest) || m.collectedMatches.hasPrefix(rest)) {
 			return len(text) - start
 		}
-	}
-	return length
-}
-
-func (m *Masker) measurePatternPrefix(text []byte) (length int) {
-	for index := range m.patterns {
-		length = max(length, measureMatchPrefix(m.patterns[index].program, text))
 	}
 	return length
 }

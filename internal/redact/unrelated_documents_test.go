@@ -70,6 +70,10 @@ func TestDerivedDataOutsideTheScopeLosesExactlyTheMatchesOfItsRows(t *testing.T)
 	ruleCases := []ruleCase{
 		{[]redact.Rule{cardRule}, spellCard(card), spellCard(otherCard)},
 		{[]redact.Rule{{Pattern: `tok_\w+`}}, []string{"tok_a1"}, []string{"tok_a12"}},
+		{
+			[]redact.Rule{{Pattern: `[^\s"\\]+@[^\s"\\]+`}}, []string{"ravi@example.com", "ravi@example.com.", "(ravi@example.com),"},
+			[]string{"k.ravi@example.com", "ravi@example.com.au", "avi@example.com.", "ravi@example"},
+		},
 		{[]redact.Rule{{Pattern: `pin=(?P<value>\w+)`}}, []string{"pin=abcd"}, []string{"pin=efgh"}},
 		{
 			[]redact.Rule{{Value: "asha@example.com"}, {Value: "ravi@example.com"}},

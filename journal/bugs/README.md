@@ -22,6 +22,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
 - [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
+- [A pattern masks the truncated sentences of reports](truncation-masks-unmatched-text.md)
 
 ## Limits
 

@@ -11,7 +11,7 @@ In the other direction, a rule on another service recorded an additional series 
 The search for senders' names also collected values from the resources of unselected services.
 
 **Fix.** One rule in `redact/matches.go`: an erasure collects each match that it masks in a row, a card also as its digits, and derived data that can be from outside its scope loses exactly those.
-Matches have their own limit. Above it the erasure is `incomplete` only if such data has kept a match.
+A match also counts if it only adds or lacks text around a collected one, such as a period, which another tester showed. Matches have their own limit. Above it the erasure is `incomplete` only if such data has kept a match.
 
 **Cost.** Up to 2 MiB more in the catalog while an erasure runs. Before `finalize-upgrade`, a limited erasure is `incomplete` above 256 matches.
 

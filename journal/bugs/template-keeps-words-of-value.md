@@ -10,9 +10,10 @@ ones.
 **Cause.** No truncation mark follows them, so the search does not take them for a prefix.
 
 **Fix.** An erasure collects, like a value, the old template of a masked row that has a word which the masked body lacks, and the first line of each value.
-A redaction rule scans no stored row. So a report's templates, which its filters and groups name, count as truncated if they have no room for another word, and lose the last words that a pattern
-can continue after a space. Taking the end of every text for a truncation would mask any last word with which some value starts.
+A redaction rule scans no stored row. So a full template of a report, which its filters and groups name, loses its last words if they start a match in a line that the report quotes.
 
-**Cost.** Under a pattern of several words, a full template can lose last words that were no value. A template that no filter or group of its report names, or one that ends at a line break, is not examined.
+**Failed attempt.** Masking the last words that a pattern could continue masked whole templates and their evidence under `.*password.*`, which matched no row. An independent model tester found that before the release.
+
+**Cost.** None. A template stays if it ends at a line break, or if its report quotes no line with the value.
 
 **Test.** `TestErasureCollectsATemplateThatHasCutItsValue`, and for a rule `TestRuleMasksTheWordsOfAValueThatATemplateHasCut`, which failed without the fix.
