@@ -84,8 +84,7 @@ func (s *Service) GetReadCoverage(
 			result.Add(partial)
 		}
 		if result.ServiceCount < max(len(services), 1) { // The first records of a signal can be late.
-			firstRecordsTime := newClock(snapshot).Silence[signal].Time - int64(LatenessBound)
-			result.Add(ReadCoverage{CoveredThrough: firstRecordsTime, IsEstimated: true})
+			result.Add(ReadCoverage{CoveredThrough: ComputeFirstRecordsTime(snapshot, signal), IsEstimated: true})
 		}
 		if lossTime := key.Loss.StartTime; lossTime != 0 {
 			result.Add(ReadCoverage{Status: StatusLost, CoveredThrough: lossTime})
@@ -97,6 +96,11 @@ func (s *Service) GetReadCoverage(
 		const entryBytes = 128
 		return result, int64(entryBytes + len(key.tenant)), err
 	})
+}
+
+// ComputeFirstRecordsTime returns the time through which snapshot covers signal for a service that has no origin of it.
+func ComputeFirstRecordsTime(snapshot catalog.Snapshot, signal model.Signal) int64 {
+	return newClock(snapshot).Silence[signal].Time - int64(LatenessBound)
 }
 
 func (s *Service) handleReadCoverage(ctx context.Context, request partitionRequest[readParameters]) (ReadCoverage, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/logql"
@@ -145,7 +146,28 @@ func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfal
 			result.lateOrigins = appendLateOrigins(result.lateOrigins, coverages, entry, queryTime)
 		}
 	}
+	if slices.ContainsFunc(selectors, func(selector rulefile.Selector) bool { return lacksFirstMetrics(selector, coverages) }) {
+		coveredTime = min(coveredTime, coverage.ComputeFirstRecordsTime(result.snapshot, model.Metrics))
+	}
 	return time.Duration(queryTime + 1 - coveredTime) // A query includes its own time.
+}
+
+// lacksFirstMetrics reports whether selector reads the metrics of a job that runs, and has sent only other signals. coverages
+// have no entry for those, unlike for its first logs.
+func lacksFirstMetrics(selector rulefile.Selector, coverages []coverage.Coverage) (isRunning bool) {
+	if selector.Signal != model.Metrics {
+		return false
+	}
+	services := listSelectedServices(selector)
+	for index := range coverages {
+		if entry := &coverages[index]; entry.Service != block.UnknownService && slices.Contains(services, entry.Service) {
+			if entry.Signal == model.Metrics {
+				return false
+			}
+			isRunning = isRunning || entry.TimelyCount+entry.LaggingCount > 0
+		}
+	}
+	return isRunning
 }
 
 // checkLosses adds the recent restores and recoveries to result, and returns the time up to which they permit coverage.

@@ -5,6 +5,7 @@ Status: open
 Known from the design journal.
 
 **Symptom.** A recording rule that is evaluated after `max_wait` stores a value without the late records. Queries show it for good, and an alert on a low value can fire.
+So does one that [names its service](late-stream-delays-rules-of-other-services.md), when a pod starts on a late host or fails over to a late gateway that has not carried that service.
 
 **Cause.** Each time has one result, which a new owner repeats as a duplicate.
 

@@ -11,6 +11,7 @@ import (
 	commonmodel "github.com/prometheus/common/model"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
@@ -154,4 +155,34 @@ func TestIncompleteRecordedSamplesResolveNoAlert(t *testing.T) {
 	for _, alertLabels := range alerts {
 		pages.waitForAlert(t, alertLabels, commonmodel.AlertResolved)
 	}
+}
+
+// ledger has sent only logs, cart also metrics, and tax nothing.
+func TestRuleWaitsForTheFirstMetricsOfARunningService(t *testing.T) {
+	t.Parallel()
+	_, store := startCluster(t, "rules: {evaluation_interval: 1s}")
+	startSender(t, store, &host{service: "ledger", name: "ledger-1", source: "ledger-1", omitsMetrics: true})
+	startHost(t, store, "cart", "cart-1")
+	waittest.WaitUntil(t, waitTimeout, "all three origins have delivered", func() bool {
+		var origins struct{ Origins []map[string]any }
+		_, err := store.Call(t.Context(), "GET", "/api/v1/origins", nil, &origins)
+		return err == nil && len(origins.Origins) == 3
+	})
+	content, startTime := "groups:\n", time.Now()
+	for _, job := range []string{"ledger", "cart", "tax"} {
+		content += fmt.Sprintf("- {name: %s, rules: [{alert: Absent, expr: \"absent(queue_depth{job='%[1]s'})\"}]}\n", job)
+	}
+	putRules(t, store, content)
+	waittest.WaitUntil(t, waitTimeout, "the groups of cart and tax have passed several evaluations", func() bool {
+		groups, err := store.ListRuleGroups(t.Context())
+		evaluatedCount := 0
+		for _, group := range groups {
+			if group.Name == "ledger" && group.LastEvaluation.After(time.Now().Add(-coverage.LatenessBound+10*time.Second)) {
+				t.Fatalf("group=%+v has not waited for the first metrics of its job", group)
+			} else if group.Name != "ledger" && group.LastEvaluation.After(startTime.Add(3*time.Second)) {
+				evaluatedCount++
+			}
+		}
+		return err == nil && evaluatedCount == 2
+	})
 }

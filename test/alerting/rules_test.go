@@ -29,6 +29,7 @@ import (
 type host struct {
 	service, name, source string
 	omitsWatermarks       bool
+	omitsMetrics          bool
 	isHealthy             atomic.Bool
 	isCutOff              atomic.Bool // It sends the missed records afterwards.
 }
@@ -62,6 +63,9 @@ func (h *host) run(ctx context.Context, store *client.Client) {
 	var backlog []client.Batch
 	for tickTime, sequence := time.Now(), uint64(1); admission.Sleep(ctx, time.Until(tickTime)) == nil && ctx.Err() == nil; sequence++ {
 		for signal, body := range h.encodeRecords(tickTime, h.isHealthy.Load()) {
+			if h.omitsMetrics && signal == client.Metrics {
+				continue
+			}
 			payload := client.Payload{Body: body}
 			if !h.omitsWatermarks {
 				payload.Watermark = tickTime
