@@ -82,22 +82,25 @@ func (d *decoder) deriveSeverityNumber(severityText []byte, body *scalar) int64 
 }
 
 func (d *decoder) findLevel(body *scalar) semconv.Level {
+	selector := semconv.LevelSelector{PrefersFirst: d.options.Version < 5}
 	for index := range d.attributes {
-		if field := &d.attributes[index]; field.value.valueType == block.String && semconv.IsLevelKey(field.key) {
-			if level := semconv.ParseLevel(d.removeColors(field.value.bytes)); level != semconv.LevelUnknown {
-				return level
-			}
+		if field := &d.attributes[index]; field.value.valueType == block.String && semconv.IsLevelKey(field.key) &&
+			selector.AddField(field.key, 0, semconv.ParseLevel(d.removeColors(field.value.bytes))) {
+			break
 		}
+	}
+	if selector.Level != semconv.LevelUnknown {
+		return selector.Level
 	}
 	if body.valueType == block.String {
-		return semconv.FindBodyLevel(d.removeColors(body.bytes))
+		return semconv.FindBodyLevel(d.removeColors(body.bytes), selector)
 	}
 	for key, value := range body.toValue().Fields() {
-		if semconv.IsLevelKey(key) {
-			return semconv.ParseLevel(d.removeColors(value.Bytes))
+		if semconv.IsLevelKey(key) && (selector.AddField(key, 0, semconv.ParseLevel(d.removeColors(value.Bytes))) || selector.PrefersFirst) {
+			break
 		}
 	}
-	return semconv.LevelUnknown
+	return selector.Level
 }
 
 // removeColors is semconv.RemoveColors from decoder version 4. It overwrites d.scratch.

@@ -1,0 +1,37 @@
+package otlp_test
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
+)
+
+func TestLevelOfARecordPrecedesThatOfItsSubject(t *testing.T) {
+	const levelFields = `[{"key":"severity","value":{"stringValue":"critical"}},{"key":"level","value":{"stringValue":"info"}}]`
+	const infoNumber, errorNumber, fatalNumber = 9, 17, 21
+	formatBody := func(text string) string { return `"body":{"stringValue":` + strconv.Quote(text) + `}` }
+	for fields, expectedNumbers := range map[string][2]int64{ // For decoder versions 4 and 5.
+		formatBody(`{"severity":"CRITICAL","level":"info"}`):              {fatalNumber, infoNumber},
+		formatBody(`{"alert":{"level":"critical"},"level":"info"}`):       {fatalNumber, infoNumber},
+		formatBody(`{"rules":[{"level":"info"}],"severity":"ERROR"}`):     {infoNumber, errorNumber},
+		formatBody(`{"msg":"}","alert":{"level":"crit"},"level":"info"}`): {fatalNumber, infoNumber},
+		formatBody(`msg="ticket saved" severity=critical level=info`):     {fatalNumber, infoNumber},
+		formatBody(`12:00 {"alert":{"level":"crit"},"level":"info"}`):     {fatalNumber, infoNumber},
+		`"attributes":` + levelFields:                                     {fatalNumber, infoNumber},
+		`"body":{"kvlistValue":{"values":` + levelFields + `}}`:           {fatalNumber, infoNumber},
+		formatBody(`{"log":{"level":"error"},"message":"failed"}`):        {errorNumber, errorNumber},
+		formatBody(`{"level":"premium","severity":"ERROR"}`):              {errorNumber, errorNumber},
+		formatBody(`{"level":"error","level":"info"}`):                    {errorNumber, errorNumber},
+	} {
+		payload := mustSucceed(convertRecords(model.Logs, `{"timeUnixNano":$T,`+fields+`}`))
+		for index, expected := range expectedNumbers {
+			rows := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs, Version: 4 + index})).Records.ToBlock()
+			if actual := rows.FindColumn(block.ColumnSeverityNumber, block.Int).GetRowInt(0); actual != expected {
+				t.Errorf("%s: version=%d gives severity_number=%d, expected %d", fields, 4+index, actual, expected)
+			}
+		}
+	}
+}
