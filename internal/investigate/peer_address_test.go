@@ -65,3 +65,24 @@ func TestOneOfManyHostsIsTheDependencyOnlyIfItAloneFails(t *testing.T) {
 		}
 	}
 }
+
+// The first host has 88% of the calls, of which 60% fail.
+func TestTheBusiestHostIsTheDependencyOnlyIfTheOthersFailLess(t *testing.T) {
+	t.Parallel()
+	const dependency = "api.acquirer.com dependency"
+	for otherShare, expected := range map[float64]string{0: dependency, 0.1: dependency, 0.6: "payments service"} {
+		data, instance := newTelemetry(), testInstance{service: "payments"}
+		for seconds := range data.generateTimes(-900, 0, 5) {
+			isBusiest := data.Float64() < 0.88
+			host := selectValue(isBusiest, "api.acquirer.com", selectValue(data.IntN(2) == 0, "api.maps.com", "api.texts.com"))
+			status := selectValue(seconds > -300 && data.Float64() < selectValue(isBusiest, 0.6, otherShare), 503, 200)
+			request := data.addSpan(instance, nil, newHTTPSpan("POST /pay", semconv.KindServer, status), seconds, seconds+0.05)
+			call := newHTTPSpan("POST", semconv.KindClient, status)
+			call["attr.url.full"] = "https://" + host + "/v1"
+			data.addSpan(instance, request, call, seconds+0.001, seconds+0.04)
+		}
+		if err := compareFirstCause(data.analyze(t, Request{}), expected); err != nil {
+			t.Errorf("failure share of the other hosts=%g: %v", otherShare, err)
+		}
+	}
+}

@@ -131,6 +131,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The bucket survey hid the node's own error](bucket-survey-hides-error.md)
 - [A slow bucket stayed unreadable after a short outage](buckets-slow-bucket-after-outage.md)
 - [A burst at a leader's restart was not limited](burst-at-restart-is-not-limited.md)
+- [The busiest of several hosts that fail alike was named as the dependency](busiest-of-failing-hosts-is-named.md)
 - [A repeated listing could fail after its part was archived](cached-first-rows-lack-archived-entry.md)
 - [A card across a line break of base64 was stored](card-across-line-break-of-base64.md)
 - [The card rule masked times, addresses and trace IDs](card-rule-masks-timestamps.md)
@@ -432,6 +433,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A shard leader without the catalog stored batches as at the oldest cluster version](leader-without-catalog-uses-oldest-version.md)
 - [A lease of 290 years expired in 1732](lease-overflows-expiry-time.md)
 - [Two checkers had been loosened after they failed](lenient-promise-checkers.md)
+- [The severity of a log's subject was its level](level-of-subject-is-log-level.md)
 - [An erasure with `--service` masked the alerts of other services](limited-erasure-masks-alerts-of-other-services.md)
 - [A limited erasure reset an unrelated alert](limited-erasure-resolves-unrelated-alert.md)
 - [The test of reservations failed once under load](live-heap-test-failed-under-load.md)
@@ -668,6 +670,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A rule with over 10,000 alerts fired none](rule-above-alert-limit-fires-none.md)
 - [A rule that was deleted during a failover never resolved](rule-deleted-in-failover-never-resolves.md)
 - [An edit of a rule resolved its firing alert](rule-edit-resolves-firing-alert.md)
+- [A rule did not wait for the first metrics of a known instance](rule-ignores-first-metrics.md)
 - [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
 - [A `running` fact made a healthy service lag for ever](running-fact-makes-healthy-service-lag.md)

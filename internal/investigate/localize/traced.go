@@ -35,7 +35,7 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (callPaths []*Cal
 			}
 		}
 		after, currentCount := r.collectCallPaths(usual, symptom.selectGroup(current[symptom.Service]), symptom, symptom.Times)
-		before, after = poolURLHosts(before, after, baselineCount, currentCount)
+		before, after = poolURLHosts(before, after, baselineCount, currentCount, current)
 		var totalExcess float64
 		var significant []*CallPath
 		for _, callPath := range after {
