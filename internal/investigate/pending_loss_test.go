@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -60,4 +61,16 @@ func TestLossIsNoCauseWhileALateStreamCanRefuteIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Three of four pods are replaced at second -300. No record of the new pods has arrived, and no stream is awaited.
+func TestKnownBugMoveBeyondTheLatenessBoundsIsALoss(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1500, 0, 4) {
+		if hop := data.drawHop("payments", 4, 0); seconds < -300 || hop.index == 0 {
+			data.addRequest(seconds, hop)
+		}
+	}
+	knownbugtest.ExpectFailure(t, "move_beyond_lateness_bounds_is_a_loss", compareCauses(data.analyze(t, Request{Service: "payments"}), ""))
 }

@@ -1,12 +1,15 @@
 package otlp_test
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 func TestLevelOfARecordPrecedesThatOfItsSubject(t *testing.T) {
@@ -33,5 +36,17 @@ func TestLevelOfARecordPrecedesThatOfItsSubject(t *testing.T) {
 				t.Errorf("%s: version=%d gives severity_number=%d, expected %d", fields, 4+index, actual, expected)
 			}
 		}
+	}
+}
+
+func TestKnownBugLevelsOfPinoAndSerilogAreUnknown(t *testing.T) {
+	for _, body := range []string{`{"level":50,"time":1799570000000,"msg":"failed"}`, `{"@t":"2027-01-10T08:00:00Z","@l":"Error","@m":"failed"}`} {
+		payload := mustSucceed(convertRecords(model.Logs, `{"timeUnixNano":$T,"body":{"stringValue":`+strconv.Quote(body)+`}}`))
+		rows := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs})).Records.ToBlock()
+		var violation error
+		if number := rows.FindColumn(block.ColumnSeverityNumber, block.Int).GetRowInt(0); number != semconv.LevelError.GetNumber() {
+			violation = fmt.Errorf("body=%s gives severity_number=%d", body, number)
+		}
+		knownbugtest.ExpectFailure(t, "investigation_unknown_level_fields", violation)
 	}
 }

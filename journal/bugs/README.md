@@ -10,6 +10,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
+- [The error logs of Pino and Serilog have no level](investigation-unknown-level-fields.md)
+- [Failures in some counters of proxies give `no_anomaly`](investigation-unknown-outcome-metrics.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [`irate` spikes when a process replaces another within one export interval](irate-spikes-at-short-overlap.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)

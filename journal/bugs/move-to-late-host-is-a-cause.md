@@ -12,6 +12,6 @@ Status: fixed
 account for half of the loss, so that a host that is always late does not hide every loss. Lowering the delivered time was rejected: a real loss would then have been `no_anomaly`, and failures would have waited too.
 
 **Cost.** Beside any stream that is over 20 s late, or an agent that holds its watermark back, a real loss without failures is `inconclusive` for up to 2.5 minutes. If its hosts have stopped, that lasts as long as the stream is late.
-A stream that has been silent for 2 minutes, or has no watermarks, is outside the bounds of coverage, and so is a scale-up onto a host that is over 2 minutes late. Their missing records can still be a cause.
+A stream that has been silent for 2 minutes, or has no watermarks, is outside the bounds of coverage, and so is a scale-up onto a host that is over 2 minutes late. Their missing records can still be a cause (`move_beyond_lateness_bounds_is_a_loss`), because a real loss beside a dead or late host gives the same data.
 
 **Test.** `TestLossIsNoCauseWhileALateStreamCanRefuteIt`, which failed without the fix, and `TestLateStreamIsNamedWhileItDelivers`.
