@@ -43,7 +43,7 @@ func (a *verificationStage) confirmBusiestInstance(ctx context.Context, symptom 
 	readLevel := func(times model.TimeRange, lengthNanos int64) (changepoint.Sample, error) {
 		times.Start = max(times.Start, times.End-max(lengthNanos, 2*symptom.IntervalNanos))
 		window := report.MetricQuery{Symptom: symptom, Times: times}
-		request := window.BuildRequest()
+		request := window.BuildFullestRequest()
 		request.Limit = query.MaxLimit
 		rows, err := a.queryOwner(ctx, symptom.Service, request)
 		if err != nil {
@@ -62,6 +62,8 @@ func (a *verificationStage) confirmBusiestInstance(ctx context.Context, symptom 
 	current, err := readLevel(times, 2*minute)
 	if err != nil || current.Weight == 0 {
 		return false, err
+	} else if symptom.FullestInstance.Key != "" {
+		return current.GetLevel() >= minShiftShare*symptom.Limit, nil
 	} else if symptom.Kind == detect.Saturation {
 		return (current.GetLevel()-symptom.Baseline)/(symptom.Current-symptom.Baseline) >= minShiftShare, nil
 	}

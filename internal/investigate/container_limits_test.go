@@ -245,3 +245,31 @@ func TestLimitsThatOneNodeExportsArePairedByPod(t *testing.T) {
 		}
 	}
 }
+
+func TestAContainerWithoutASeriesOfItsLimitHidesNoOther(t *testing.T) {
+	t.Parallel()
+	for laterUse, expected := range map[float64]string{492: "payments resource map[]", 300: ""} {
+		for _, serviceCount := range []int{0, 70} {
+			data := newTelemetry()
+			data.addContainerMemory("attr.container", []testContainer{
+				{name: "server", uses: [2]float64{250, laterUse}, limits: [2]float64{500, 500}},
+				{name: "proxy", uses: [2]float64{600, 600}, limits: [2]float64{-1, -1}},
+			})
+			data.addHealthyServices(serviceCount, -900)
+			checkCauses(t, data.analyze(t, Request{}), expected)
+		}
+	}
+}
+
+func TestAPoolIsComparedWithTheLimitOfItsProcess(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][2]string{{"hikaricp_connections_active", "hikaricp_connections_max"}, {"jvm_memory_used_bytes", "jvm_memory_max_bytes"}} {
+		for laterUse, expectedCauseCount := range map[float64]int{49.5: 1, 25: 0} {
+			result := analyzePods(t, names[0], names[1], false,
+				testPod{-3600, 0, 0, [2]float64{15, laterUse}, 50}, testPod{-3593, 0, 0, [2]float64{60, 60}, 200})
+			if len(result.Causes) != expectedCauseCount {
+				t.Errorf("name=%s later_use=%g: summary=%q, expected cause_count=%d", names[0], laterUse, result.Summary, expectedCauseCount)
+			}
+		}
+	}
+}

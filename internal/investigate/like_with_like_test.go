@@ -195,3 +195,39 @@ func TestTheBacklogOfOneTopicIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestEachQueueAndPoolIsComparedWithItself(t *testing.T) {
+	t.Parallel()
+	type series struct {
+		name, member  string
+		before, after float64
+	}
+	const lag, use, limit = "rabbitmq_queue_messages_ready", "go_sql_in_use_connections", "go_sql_max_open_connections"
+	const heapUse, heapLimit = "jvm_memory_used_bytes", "jvm_memory_max_bytes"
+	for name, testCase := range map[string]struct {
+		key, expected string
+		series        []series
+	}{
+		"backlog beside dead letters": {"queue", paymentsCause, []series{{lag, "pay", 20, 9000}, {lag, "dead", 5e4, 5e4}}},
+		"steady backlogs":             {"queue", "", []series{{lag, "pay", 20, 30}, {lag, "dead", 5e4, 5e4}}},
+		"full pool beside a larger one": {"db_name", "payments resource map[]", []series{
+			{use, "a", 3, 10}, {limit, "a", 10, 10}, {use, "b", 2, 2}, {limit, "b", 50, 50},
+		}},
+		"pool without a limit": {"db_name", "", []series{{use, "a", 3, 10}, {limit, "a", 0, 0}, {use, "b", 2, 2}, {limit, "b", 5, 5}}},
+		"memory without a limit": {"id", "", []series{
+			{heapUse, "Metaspace", 1e8, 1.3e8}, {heapLimit, "Metaspace", -1, -1}, {heapUse, "Code", 2e7, 2e7}, {heapLimit, "Code", 1.2e8, 1.2e8},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for _, s := range testCase.series {
+				for seconds := -1799.0; seconds < 0; seconds += 15 {
+					data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
+						blocktest.Row{"name": s.name, "attr." + testCase.key: s.member, "value": newStep(-600, s.before, s.after)(seconds)})
+				}
+			}
+			checkCauses(t, data.analyzeAt(t, 0, Request{}), testCase.expected)
+		})
+	}
+}

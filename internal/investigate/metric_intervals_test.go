@@ -4,11 +4,15 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -200,5 +204,50 @@ func TestAnalyzeMeasuresTheRateOfACounterOverWholeIntervals(t *testing.T) {
 	_, err := fmt.Sscanf(result.Summary, "The rate of payments orders_settled fell from %g/s to %g/s", &baseline, &current)
 	if err != nil || math.Abs(baseline-30) > 1 || math.Abs(current-12) > 1 {
 		t.Errorf("summary=%q, expected a fall from 30/s to 12/s", result.Summary)
+	}
+}
+
+func TestALossAfterAnOutageOfTheScraperHasItsOwnRate(t *testing.T) {
+	t.Parallel()
+	for _, gapStart := range []float64{-1000, -1500, -2400} {
+		for laterRate, expected := range map[float64]string{4: paymentsLoss, 32: ""} {
+			data := newTelemetry()
+			data.addCounter(testInstance{service: "payments"}, -3600, blocktest.Row{"name": "http_requests_total"}, newStep(-300, 400, 10*laterRate))
+			data.rows[model.Metrics] = slices.DeleteFunc(data.rows[model.Metrics], func(row blocktest.Row) bool {
+				return convertSeconds(gapStart) < row["time"].(int64) && row["time"].(int64) < convertSeconds(-200)
+			})
+			result := data.analyzeAt(t, 0, Request{})
+			if checkCauses(t, result, expected); expected == "" {
+				continue
+			}
+			match := regexp.MustCompile(`40/s to 4/s.* between (\S+ (\S+)) UTC and (\S+) UTC`).FindStringSubmatch(result.Summary)
+			if onset := time.Unix(0, convertSeconds(-300)).UTC().Format(time.TimeOnly); match == nil || match[2] > onset || match[3] < onset {
+				t.Errorf("gap_start=%g: summary=%q, expected both rates and an interval around %s", gapStart, result.Summary, onset)
+			}
+		}
+	}
+}
+
+func TestScrapePhasesOfUnequalHostsAreNoChange(t *testing.T) {
+	t.Parallel()
+	for name, values := range map[string][2]float64{
+		"kafka_consumergroup_lag": {5, 4000}, "db.client.connection.pending_requests": {0, 30}, "system.filesystem.utilization": {0.2, 0.95},
+		"process.cpu.utilization": {0.1, 0.97}, "hikaricp_connections_active": {2, 49},
+	} {
+		for _, interval := range []float64{15, 60, 120} {
+			for phase := 1.0; phase < interval; phase += interval / 4 {
+				data := newTelemetry()
+				for index, value := range values {
+					instance := testInstance{service: "payments", index: index}
+					for seconds := -3600 + phase + float64(index)*interval/2; seconds < 0; seconds += interval {
+						data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": name, "value": value * (1 + 0.01*data.Float64())})
+						data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "hikaricp_connections_max", "value": 50.0})
+					}
+				}
+				if result := data.analyzeAt(t, 0, Request{}); result.Verdict != report.VerdictNoAnomaly {
+					t.Errorf("name=%s interval=%g phase=%g: summary=%q, expected no_anomaly", name, interval, phase, result.Summary)
+				}
+			}
+		}
 	}
 }

@@ -132,10 +132,14 @@ func TestARateGaugeIsTheTrafficOnlyIfItMeasuresMoreRequests(t *testing.T) {
 		"measurement beside a part":     {3, 500, 500, 0.02, report.VerdictNoAnomaly},
 		"varying setting beside a loss": {0.1, 500, 500, 0.02, report.VerdictCauseFound},
 	} {
-		for _, hasSpans := range []bool{false, true} {
+		for _, variant := range []struct {
+			gaugeName string
+			hasSpans  bool
+		}{{"shop_rps", false}, {"shop_rps", true}, {"requests_per_second", false}, {"requests_per_second", true}} {
+			hasSpans := variant.hasSpans
 			data, getRate := newTelemetry(), newStep(-600, 3, testCase.laterRate)
 			for index := range 2 {
-				data.addGauge("shop_rps", index, testCase.noise, func(seconds float64) float64 {
+				data.addGauge(variant.gaugeName, index, testCase.noise, func(seconds float64) float64 {
 					return newStep(-600, testCase.gaugeValue, testCase.laterGaugeValue)(seconds) * (1 + 0.1*float64(index))
 				})
 			}
@@ -150,9 +154,9 @@ func TestARateGaugeIsTheTrafficOnlyIfItMeasuresMoreRequests(t *testing.T) {
 			}
 			// Fewer spans beside a steady measurement can be a change of the sampling.
 			isDecided := !hasSpans || testCase.noise == 0 || testCase.laterRate == 3
-			result := data.analyze(t, Request{})
+			result := data.analyzeAt(t, 0, Request{})
 			if isDecided && result.Verdict != testCase.expected || !isDecided && result.Verdict == report.VerdictNoAnomaly {
-				t.Errorf("%s, has_spans=%t: verdict=%s summary=%q, expected %q", name, hasSpans, result.Verdict, result.Summary, testCase.expected)
+				t.Errorf("%s, %+v: verdict=%s summary=%q, expected %q", name, variant, result.Verdict, result.Summary, testCase.expected)
 			}
 		}
 	}

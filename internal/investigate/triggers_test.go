@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // testLog is a record of the first hostCount hosts of a service, at a time relative to the onset.
@@ -108,5 +109,26 @@ func TestAnalyzeStatesThatTheLogsOfAToolAreLate(t *testing.T) {
 	result, err := engine.Analyze(t.Context(), fleet.getSnapshot(), fleet.newRequest("storefront"))
 	if err != nil || !strings.Contains(fmt.Sprint(result.Gaps), "The logs of settings") {
 		t.Errorf("result=%+v, error=%v, expected a gap for the logs of settings", result, err)
+	}
+}
+
+func TestAChangeThatIsRecordedForAHealthyHostIsNoTrigger(t *testing.T) {
+	t.Parallel()
+	for host, expectedTriggerCount := range map[string]int{"payments-1": 1, "payments-2": 0} {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-1800, -1, 2) {
+			hop := data.drawHop("payments", 4, 0.002)
+			if seconds > -600 && hop.index == 1 && data.IntN(5) > 0 {
+				hop.status = 500
+			}
+			data.addRequest(seconds, hop)
+		}
+		data.addRow(model.Logs, testInstance{service: "epochstore-changes"}, -605, blocktest.Row{
+			"body": "raise the timeout", "attr." + semconv.ChangeKindKey: "configuration", "attr." + semconv.ChangeIDKey: "c1",
+			"attr." + semconv.ChangeServicesKey: "payments", "attr." + semconv.ChangeHostsKey: host,
+		})
+		if result := data.analyze(t, Request{}); len(result.Causes) != 1 || len(result.Causes[0].Triggers) != expectedTriggerCount {
+			t.Errorf("host=%s: summary=%q, expected one cause with trigger_count=%d", host, result.Summary, expectedTriggerCount)
+		}
 	}
 }

@@ -73,7 +73,7 @@ func (a *onsetStage) refineSymptom(ctx context.Context, symptom *detect.Symptom)
 				best = &other
 			}
 		}
-		if best == nil {
+		if best == nil || symptom.IsAfterGap && !best.IsAfterGap {
 			return model.TimeRange{}
 		}
 		known = timeline.GetLikelyOnset(&best.Shift)

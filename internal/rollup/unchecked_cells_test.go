@@ -190,10 +190,21 @@ func TestUpgradeCorrectsCountersWithExemplarsOrReorderedResources(t *testing.T) 
 }
 
 func TestUpgradeAddsGaugesThatAreNamedAsRates(t *testing.T) {
+	checkUpgradeAddsSeries(t, "requests_per_second", 0)
+}
+
+func TestUpgradeAddsTheLabelsOfQueuesAndPools(t *testing.T) {
+	checkUpgradeAddsSeries(t, "queue_depth", 1)
+	checkUpgradeAddsSeries(t, "go_sql_in_use_connections", 1)
+}
+
+// checkUpgradeAddsSeries fails unless the health metric of the gauge name with labelCount labels exists only from model.Version060.
+func checkUpgradeAddsSeries(t *testing.T, name string, labelCount int) {
+	t.Helper()
 	c := newTestClusterAtVersion(t, 2, model.Version050)
 	appendPoint := func(offset time.Duration) {
 		c.appendBatch(0, blocktest.Build(testTenants[0], model.Metrics, blocktest.Row{
-			"service": "api", "time": c.nowNanos + int64(offset), "name": "requests_per_second", "value": 5.0,
+			"service": "api", "time": c.nowNanos + int64(offset), "name": name, "value": 5.0, "attr.queue": "pay", "attr.db_name": "a",
 		}))
 		c.sealEpoch()
 	}
@@ -212,7 +223,9 @@ func TestUpgradeAddsGaugesThatAreNamedAsRates(t *testing.T) {
 		var total summary.MetricCell
 		for _, metric := range summaries[0].HealthMetrics {
 			for _, cell := range metric.Cells {
-				total.Add(&cell)
+				if len(metric.Labels) == labelCount {
+					total.Add(&cell)
+				}
 			}
 		}
 		if total.Count != expectedCount {

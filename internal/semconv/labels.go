@@ -18,8 +18,10 @@ const (
 	labelAddress // A peer only on a client's metric.
 	labelSpanKind
 	labelQuantile
-	labelState // Of a resource.
-	labelPool  // Tells apart several resources of one kind.
+	labelQueue     // Tells apart several backlogs.
+	labelState     // Of a resource.
+	labelPool      // Tells apart several resources of one kind.
+	labelLaterPool // A labelPool that the rollups of release 0.5.0 lack.
 	labelResource
 )
 
@@ -29,14 +31,16 @@ var labelRoles = func() map[string]labelRole {
 	lists := map[labelRole]string{
 		labelStatus: join(FieldHTTPStatus) + ` code status status.code statuscode status_class http_status response_code
 			otel.status_code outcome result`,
-		labelGRPCCode: join(FieldRPCStatus) + " grpc.code grpc.status grpc_response_status",
-		labelError:    join(FieldErrorType) + " error exception",
-		labelSuccess:  "success",
-		labelPeer:     join(FieldPeerService),
-		labelAddress:  join(FieldPeerAddress) + " upstream peer target dependency",
-		labelSpanKind: "span.kind reporter",
-		labelQuantile: "quantile",
-		labelResource: "resource",
+		labelGRPCCode:  join(FieldRPCStatus) + " grpc.code grpc.status grpc_response_status",
+		labelError:     join(FieldErrorType) + " error exception",
+		labelSuccess:   "success",
+		labelPeer:      join(FieldPeerService),
+		labelAddress:   join(FieldPeerAddress) + " upstream peer target dependency",
+		labelSpanKind:  "span.kind reporter",
+		labelQuantile:  "quantile",
+		labelResource:  "resource",
+		labelQueue:     "queue queue_name topic consumergroup consumer_group group messaging.destination.name messaging.consumer.group.name",
+		labelLaterPool: "db_name id",
 		labelState: `state mode cpu.mode db.client.connection.state system.memory.state system.filesystem.state
 			nodejs.eventloop.state`,
 		labelPool: `pool pool.name db.client.connection.pool.name jvm.memory.pool.name area mountpoint
@@ -69,8 +73,14 @@ func (m Metric) KeepsLabel(key string) bool {
 	if !m.IsHealth() {
 		return false
 	}
-	role := getLabelRole(key)
-	return role != labelOther && (role >= labelState) == (m.Class == ClassResource)
+	switch role := getLabelRole(key); role {
+	case labelQueue:
+		return m.Class == ClassLag && !m.HasLabelsOf050
+	case labelLaterPool: // The id of a container's own resource is its cgroup.
+		return m.Class == ClassResource && m.Pool != "" && !m.HasLabelsOf050
+	default:
+		return role != labelOther && (role >= labelState) == (m.Class == ClassResource)
+	}
 }
 
 // Series is the meaning of a metric, refined by the labels of one of its series.
@@ -78,7 +88,7 @@ type Series struct {
 	Metric
 	Outcome  Outcome // Of the requests that the series counts.
 	Peer     string  // The callee, if IsClient.
-	Member   string  // Which of several pools or file systems the series describes.
+	Member   string  // Which of several pools, queues or file systems the series describes.
 	IsUnused bool    // The series measures the idle, free or reclaimable part of a resource.
 }
 
@@ -130,8 +140,8 @@ func (s *Series) AddLabel(key, value string) (isOutcome bool) {
 		s.IsUnused = slices.Contains(unusedStates, strings.ToLower(value)) ||
 			// Operating systems have many more states of memory, which they can mostly reclaim.
 			s.Resource == ResourceMemory && !strings.EqualFold(value, "used")
-	case labelPool:
-		s.Member = value
+	case labelPool, labelLaterPool, labelQueue:
+		s.Member += value + "\x00"
 	case labelResource: // Of kube_pod_container_resource_limits.
 		if s.Measure == MeasureLimit && value == "cpu" {
 			s.Resource = ResourceCPU

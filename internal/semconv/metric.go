@@ -61,8 +61,10 @@ type Metric struct {
 	Instrument Instrument
 	Class      Class
 	ClassIn050 Class // The Class by the rules of release 0.5.0, which its rollups follow.
-	Statistic  Statistic
-	Quantile   float64 // Of a gauge that holds one, and otherwise 0.
+	// HasLabelsOf050 makes KeepsLabel follow the rules of release 0.5.0.
+	HasLabelsOf050 bool
+	Statistic      Statistic
+	Quantile       float64 // Of a gauge that holds one, and otherwise 0.
 	// Scale converts a value to seconds, bytes or a fraction. It is 0 if neither the unit nor the name states a unit.
 	Scale     float64
 	IsTime    bool // The value is a duration.

@@ -303,6 +303,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Callees were blamed when the demand fell](investigation-callee-of-lost-demand.md)
 - [A steady counter, or a change of sampling, was a cause](investigation-cause-on-healthy-service.md)
 - [Four chance failures described a cause](investigation-chance-failures-describe-cause.md)
+- [The change of a healthy host was the trigger of another host's fault](investigation-change-of-healthy-host.md)
 - [A pause of chronic failures became their baseline](investigation-chronic-failures-with-pause.md)
 - [A host that had always failed hid a new one](investigation-chronic-host.md)
 - [A dead node with few calls was a fault of all calls](investigation-dead-node-with-few-calls.md)
@@ -347,6 +348,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Two limits gave no_anomaly without a gap](investigation-limits-without-gap.md)
 - [Turning debug logs off was a cause](investigation-log-level-change.md)
 - [A long window diluted an outage, with and without the index](investigation-long-window-dilutes-outage.md)
+- [A loss after an outage of the scraper had a wrong rate and onset](investigation-loss-after-scrape-outage.md)
 - [Lost requests were missed, and rates misstated, with a point every minute](investigation-loss-with-uneven-phases.md)
 - [The loss of a third of the requests was missed](investigation-lost-throughput.md)
 - [CPU contention is reported as a service's fault (open)](investigation-machine-contention.md)
@@ -390,12 +392,15 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The second wave of an overload was not blamed on the traffic](investigation-second-overload.md)
 - [Bad hosts gave no_anomaly](investigation-several-bad-hosts-no-anomaly.md)
 - [A small delay vanished among many faults](investigation-shared-sample-omits-delay.md)
+- [A sidecar without a limit hid full containers](investigation-sidecar-without-limit.md)
 - [The demand of another caller turned a silent exporter into a loss of requests](investigation-silence-confirmed-by-other-demand.md)
 - [A consumer that stopped was inconclusive](investigation-silent-consumer.md)
 - [A pause of a bursty template was a skipped step](investigation-skipped-step-healthy-service.md)
 - [A surge of a slow route hid the slowdown of another](investigation-slow-route-in-surge.md)
+- [Any counter or span hid a loss in `requests_per_second`](investigation-small-counter-hides-rate-gauge.md)
 - [Any request span discarded the latency and throughput in metrics](investigation-spans-suppress-metrics.md)
 - [Staleness markers entered the figures of evidence](investigation-staleness-markers.md)
+- [Queues and pools were compared as their sum](investigation-sum-of-queues-and-pools.md)
 - [Harm that a tail sampler kept was removed as an artifact](investigation-tail-sampling-hides-harm.md)
 - [Wrong answers with 4,000 thin services](investigation-thin-services.md)
 - [A return to the usual level was harm](investigation-usual-levels.md)

@@ -38,6 +38,8 @@ type Shift struct {
 	CanBeBurst bool `cbor:"15,keyasint,omitzero"`
 	// LikelyStart, if not 0, is the start of a cell before Cells at which a step fits better.
 	LikelyStart int64 `cbor:"17,keyasint,omitzero"`
+	// IsAfterGap means that OnsetCells include a time without data, anywhere in which the shift can have begun.
+	IsAfterGap bool `cbor:"18,keyasint,omitzero"`
 	// LikelyEnd is the end of the last episode. The data after it can be too little to show a recovery.
 	LikelyEnd int64 `cbor:"16,keyasint,omitzero"`
 	// MaxIdleDuration is set if the data ends with an ongoing shift. After a longer time without data, the series has

@@ -79,7 +79,7 @@ type Symptom struct {
 	// LoweredLimit is set if the share of Limit has risen mostly because that has fallen.
 	LoweredLimit *LimitMetric `cbor:"82,keyasint,omitzero"`
 	// FullestInstance, if set, is the query field and value of the pod or host with the greatest share of its limit. The
-	// limits differ, so the levels are scaled, and the greatest use can be that of another one.
+	// limits differ, so the levels are scaled, and the greatest use can be that of another one. Limit is then its own.
 	FullestInstance summary.Label `cbor:"84,keyasint,omitzero"`
 	// Unit is "ratio" for a share, "ms", "1/s", or the unit of a metric.
 	Unit string `cbor:"37,keyasint,omitzero"`

@@ -68,6 +68,8 @@ func (c *triggerChoice) weighChange(change *changes.Change) (*attribution.Trigge
 		control := c.compareHosts(change.Hosts)
 		if change.Kind == semconv.ChangeScaling || change.Kind == semconv.ChangeInfrastructure {
 			control = max(control, 0) // The other hosts get the load.
+		} else if c.hasSparedItsHosts(change) {
+			return nil, nil
 		}
 		features[parameters.Control] = min(features[parameters.Control]+control, 1)
 		trigger.IsConfined = control == 1
@@ -93,6 +95,15 @@ func measureIncidental(change *changes.Change) float64 {
 	default:
 		return convertBool(change.Kind == semconv.ChangeScaling || change.Kind == semconv.ChangeJob) / 4
 	}
+}
+
+// hasSparedItsHosts reports whether change was recorded for only some hosts, and those are clearly healthier than the others.
+// The hosts of a change that was merely logged can be fewer than it has reached.
+func (c *triggerChoice) hasSparedItsHosts(change *changes.Change) bool {
+	reached, others := c.contrast.DivideHosts(change.Hosts)
+	return len(change.Recordings) > 0 && measureExcess(reached.Current, others.Current, others.Current.GetLevel()*3/4) == 1 &&
+		!slices.ContainsFunc(change.Recordings, func(recording changes.Recording) bool { return len(recording.Hosts) == 0 }) &&
+		!slices.ContainsFunc(change.Hosts, func(host string) bool { return c.contrast.HostCounts[host].Current.Weight == 0 })
 }
 
 // compareHosts returns the parameters.Control of a change that has reached only hosts.

@@ -206,10 +206,10 @@ func getOnsetTime(scope *localize.Scope, symptom *detect.Symptom) int64 {
 	return scope.GetOnset(symptom).Start
 }
 
-// isDatedByCell reports whether the onset of symptom is known only to a cell that is longer than the shortest.
+// isDatedByCell reports whether the onset of symptom is known only to a gap, or to a cell that is longer than the shortest.
 func isDatedByCell(scope *localize.Scope, symptom *detect.Symptom) bool {
 	onset := scope.GetOnset(symptom)
-	return symptom.HasOnset && onset.End-onset.Start > summary.BucketNanos
+	return symptom.HasOnset && (symptom.IsAfterGap || onset.End-onset.Start > summary.BucketNanos)
 }
 
 // formatOnset returns the result of getOnsetTime, or an interval if that is only the start of a long cell.

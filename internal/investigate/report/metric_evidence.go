@@ -149,6 +149,15 @@ func (m MetricQuery) BuildRequest(extraFields ...string) query.Request {
 	return request
 }
 
+// BuildFullestRequest is BuildRequest for only the FullestInstance of the symptom, if it has one.
+func (m MetricQuery) BuildFullestRequest() query.Request {
+	request := m.BuildRequest()
+	if instance := m.Symptom.FullestInstance; instance.Key != "" {
+		request.Filter = append(request.Filter, FilterEqual(instance.Key, instance.Value))
+	}
+	return request
+}
+
 // listGaugeGroups returns the fields that identify one instance of a gauge. One process can report the resources of many
 // others, as cAdvisor does, so each series of a resource counts as an instance.
 func listGaugeGroups(symptom *detect.Symptom) []string {
@@ -325,10 +334,7 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		instanceText = " on " + symptom.FullestInstance.Value
 	}
 	addWindow := func(text string, times model.TimeRange) *Query {
-		request := MetricQuery{symptom, times, p.CanQueryExactCounts}.BuildRequest()
-		if instance := symptom.FullestInstance; instance.Key != "" {
-			request.Filter = append(request.Filter, FilterEqual(instance.Key, instance.Value))
-		}
+		request := MetricQuery{symptom, times, p.CanQueryExactCounts}.BuildFullestRequest()
 		if !times.IsEmpty() {
 			times.Start = int64(request.Start)
 		}

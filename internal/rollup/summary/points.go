@@ -52,8 +52,8 @@ func describeMetric(encodedDescriptor []byte) *metricDescription {
 		metric.Instrument, kind = semconv.Counter, cumulativePoint
 	}
 	var earlier *metricDescription
-	if former := metric; metric.ClassIn050 != metric.Class {
-		former.Class = metric.ClassIn050
+	if former := metric; metric.ClassIn050 != metric.Class || metric.Class == semconv.ClassLag || metric.Pool != "" {
+		former.Class, former.HasLabelsOf050 = metric.ClassIn050, true
 		earlier = &metricDescription{
 			former, kind, appendMetricKey(nil, &former, descriptor.Name, descriptor.Unit), encodedDescriptor, nil,
 		}
@@ -62,10 +62,21 @@ func describeMetric(encodedDescriptor []byte) *metricDescription {
 	return &metricDescription{metric, kind, key, encodedDescriptor, earlier}
 }
 
-// IsReclassified reports whether WithSentPoints changes the class of an encoded series.
+// IsReclassified reports whether WithSentPoints changes the class or the health labels of an encoded series.
 func IsReclassified(series []byte) bool {
-	descriptor, _ := block.SplitSeries(series)
-	return metricDescriptions.Get(descriptor).earlier != nil
+	descriptor, attributes := block.SplitSeries(series)
+	metric := metricDescriptions.Get(descriptor)
+	if metric.earlier == nil || metric.earlier.Class != metric.Class {
+		return metric.earlier != nil
+	}
+	for message := wire.NewMessage(attributes); message.Next(); {
+		if message.Tag != block.SeriesAttributeField<<3|wire.Delimited {
+			continue
+		} else if name, _ := block.ParseKeyValue(message.Bytes()); metric.KeepsLabel(string(name)) != metric.earlier.KeepsLabel(string(name)) {
+			return true
+		}
+	}
+	return false
 }
 
 // seriesDescription is what the points of one series share.

@@ -55,6 +55,7 @@ func (d *detector) scanPoints(f *family, series changepoint.Series, test changep
 		hasOnset := shift.HasOnset
 		shift = d.timeline.Scan(d.weighKnownIncreases(f, averages, cycle), test.WithInterval(interval))
 		shift.HasOnset = hasOnset || d.timeline.IsOpen
+		d.includeGapInOnset(averages, &shift)
 	}
 	// The average reaches half of a step half a cycle after the first point that has it.
 	for onset := shift.Cells.First; onset > 0 && (d.timeline.IsOpen || onset > d.timeline.CurrentStart); onset-- {
@@ -69,6 +70,17 @@ func (d *detector) scanPoints(f *family, series changepoint.Series, test changep
 		}
 	}
 	return shift
+}
+
+// includeGapInOnset extends the OnsetCells of shift over the time before it in which series has no known increase.
+func (d *detector) includeGapInOnset(series changepoint.Series, shift *changepoint.Shift) {
+	gap := changepoint.Interval{First: shift.Cells.First, End: shift.Cells.First}
+	for gap.First > 0 && series[gap.First-1].Weight == 0 {
+		gap.First--
+	}
+	if gap.First > 0 && d.timeline.GetDuration(gap) > time.Duration(summary.LookbackNanos) {
+		shift.IsAfterGap, shift.OnsetCells.First = true, min(shift.OnsetCells.First, gap.First-1)
+	}
 }
 
 // getCycle returns the least time of whole buckets in which each stream with interval has equally many points.
@@ -117,9 +129,12 @@ func (d *detector) weighKnownIncreases(f *family, rates changepoint.Series, cycl
 		return float64(f.cells[cell].IntervalCount), exposure[cell].Weight
 	}), cycle)
 	firstCell := slices.IndexFunc(f.cells, func(cell summary.MetricCell) bool { return cell.Count > 0 })
+	isGap := func(cell int) bool {
+		return all.Contains(cell) && f.cells[cell].Count == 0 && d.timeline.GetSeconds(cell) > cycle.Seconds()
+	}
 	return d.buildSeries(func(cell int) (sum, weight float64) {
-		if cell == firstCell && cell > 0 && d.timeline.GetSeconds(cell) > cycle.Seconds() {
-			return 0, 0 // The points start inside it.
+		if d.timeline.GetSeconds(cell) > cycle.Seconds() && (cell == firstCell && cell > 0 || isGap(cell-1) || isGap(cell+1)) {
+			return 0, 0 // The points start or stop inside it.
 		}
 		times, marginNanos := d.timeline.Cells[cell], replacementCycles*int64(cycle)
 		earlierRate := findMaxLevel(pointRates[min(d.timeline.FindCell(all, times.End-marginNanos), cell) : cell+1])

@@ -38,7 +38,10 @@ type Instance struct {
 type InstanceCells map[Instance][]summary.MetricCell
 
 // limitPair is the indexes of a use and of its limit in the series of a service.
-type limitPair struct{ use, limit []int }
+type limitPair struct {
+	use, limit []int
+	scale      float64 // Converts the limit to the unit of the use.
+}
 
 func listLimitPairs(timeline *changepoint.Timeline, series []summary.Metric) (pairs []limitPair) {
 	d := acquireDetector(timeline, "", series)
@@ -52,8 +55,8 @@ func listLimitPairs(timeline *changepoint.Timeline, series []summary.Metric) (pa
 		return indexes
 	}
 	for _, f := range d.families {
-		if limit, _ := d.findLimitFamily(f); limit != nil && isOfContainer(f) && f.Measure == semconv.MeasureUsage {
-			pairs = append(pairs, limitPair{listIndexes(f), listIndexes(limit)})
+		if limit, scale := d.findLimitFamily(f); limit != nil && isOfContainer(f) && f.Measure == semconv.MeasureUsage {
+			pairs = append(pairs, limitPair{listIndexes(f), listIndexes(limit), scale})
 		}
 	}
 	return pairs
@@ -210,11 +213,11 @@ func PairLimits(timeline *changepoint.Timeline, series []summary.Metric, cells I
 				ownerLimits = make([]summary.MetricCell, len(timeline.Cells))
 			}
 			if ownerLimits != nil && getOwner(use).Key != "" {
-				owners = append(owners, limitOwner{getOwner(use), series[use.MetricIndex].Name, part.Container.Value, cells[use], ownerLimits})
+				owners = append(owners, limitOwner{getOwner(use), &series[use.MetricIndex], part.Container.Value, cells[use], ownerLimits, pair.scale})
 			}
 			scaled := scaleUse(cells[use], ownerLimits, containerLimits)
 			if series[use.MetricIndex].Instrument == semconv.Gauge && !slices.Equal(scaled, cells[use]) {
-				// No query returns the scaled values, so detect.Symptom.IsOfBusiestInstance cannot be confirmed for them.
+				// The maximum of each cell must not depend on which owners have a point in it.
 				scaled = scaleUse(fillExportIntervals(timeline, cells[use]), ownerLimits, containerLimits)
 			}
 			parts[part] = addCells(parts[part], scaled)
@@ -256,9 +259,11 @@ func PairLimits(timeline *changepoint.Timeline, series []summary.Metric, cells I
 
 // limitOwner is the use and the limit of one container of a pod or host.
 type limitOwner struct {
-	label                 summary.Label
-	metricName, container string
-	uses, limits          []summary.MetricCell
+	label        summary.Label
+	metric       *summary.Metric
+	container    string
+	uses, limits []summary.MetricCell
+	scale        float64 // See limitPair.
 }
 
 // LimitOwners has the values that PairLimits has scaled.
@@ -270,26 +275,29 @@ func (owners LimitOwners) SetFullestInstance(symptom *detect.Symptom) {
 		return
 	}
 	var fullest summary.Label
+	var fullestLimit float64
 	limits, maxShare, cells := map[float64]bool{}, 0.0, symptom.Cells
 	for _, owner := range owners {
-		if owner.metricName != symptom.Name || owner.container != "" &&
-			!slices.ContainsFunc(symptom.Labels, func(label detect.Label) bool { return label.Value == owner.container }) {
+		if owner.metric.Name != symptom.Name || slices.ContainsFunc(symptom.Labels, func(label detect.Label) bool {
+			return label.Value != owner.container && !slices.Contains(owner.metric.Labels, summary.Label{Key: label.Key, Value: label.Value})
+		}) {
 			continue
 		}
+		var lastLimit float64
 		var shareSum float64 // Over the cells, so that a pod that was briefly full does not win.
 		for cell := cells.First; cell < cells.End; cell++ {
-			if use, limit := &owner.uses[cell], owner.limits[cell].GetMax(); use.Count > 0 {
+			if use, limit := &owner.uses[cell], owner.scale*owner.limits[cell].GetMax(); use.Count > 0 {
 				if limits[limit] = true; limit > 0 && use.GetMax() >= contendedShare*limit {
-					shareSum += use.GetMax() / limit
+					shareSum, lastLimit = shareSum+use.GetMax()/limit, limit
 				}
 			}
 		}
 		if shareSum > maxShare {
-			fullest, maxShare = owner.label, shareSum
+			fullest, fullestLimit, maxShare = owner.label, lastLimit, shareSum
 		}
 	}
-	if len(limits) > 1 {
-		symptom.FullestInstance = fullest
+	if len(limits) > 1 && fullestLimit > 0 {
+		symptom.FullestInstance, symptom.Limit = fullest, fullestLimit
 	}
 }
 

@@ -92,9 +92,9 @@ func (d *detector) findLoweredLimit(f *family, shift *changepoint.Shift) *detect
 	}
 }
 
-// isOfContainer reports whether f can be the use or the limit of a resource of a container.
+// isOfContainer reports whether f can be the use or the limit of a resource of a container, or of a pool of its process.
 func isOfContainer(f *family) bool {
-	return f.Class == semconv.ClassResource && f.Pool == "" && !f.IsHost && !isPool(f) && f.Instrument != semconv.Distribution &&
+	return f.Class == semconv.ClassResource && !f.IsHost && f.Instrument != semconv.Distribution &&
 		(f.Measure == semconv.MeasureLimit || f.Measure == semconv.MeasureUsage && !f.IsUnused)
 }
 
@@ -125,7 +125,12 @@ func FindLimitState(timeline *changepoint.Timeline, series []summary.Metric) (st
 		if limits.GetMax() > 0 && uses.GetMax() >= exhaustedShare*scale*limits.GetMax() &&
 			isLongBefore(timeline, findFirstPoint(f.cells), findFirstPoint(limit.cells)) {
 			return LimitsSuspect
-		} else if limits.GetMin() == limits.GetMax() || uses.GetMax() < minProjectedShare*scale*limits.GetMin() {
+		}
+		minShare := minProjectedShare
+		if limits.GetMin() == limits.GetMax() {
+			minShare = contendedShare // A container without a limit can have no series of it.
+		}
+		if limits.GetMax() <= 0 || uses.GetMax() < minShare*scale*limits.GetMin() {
 			continue
 		}
 		meanUses, _ := d.buildMeans(f)

@@ -183,16 +183,18 @@ func (d *detector) sortSymptoms() []detect.Symptom {
 // resource, or several quantiles of one latency, change together.
 func (d *detector) payForSearch() {
 	type subject struct {
-		resource semconv.ResourceKind
-		peer     string
-		isClient bool
+		resource    semconv.ResourceKind
+		peer, queue string
+		isClient    bool
 	}
 	for index := range d.symptoms {
 		own := d.families[slices.IndexFunc(d.families, func(f *family) bool { return f.name == d.symptoms[index].Name })]
 		subjects := map[subject]bool{}
 		for _, f := range d.families {
-			if f.Class == own.Class {
-				subjects[subject{f.Resource, f.Peer, f.IsClient}] = true
+			if f.Class == own.Class && f.Class == semconv.ClassLag {
+				subjects[subject{f.Resource, f.Peer, f.Member, f.IsClient}] = true
+			} else if f.Class == own.Class {
+				subjects[subject{f.Resource, f.Peer, "", f.IsClient}] = true
 			}
 		}
 		d.symptoms[index].PayForSearch(len(subjects))

@@ -52,12 +52,12 @@ func (d *detector) findBusiestFamily(isSelected func(*family) bool) (busiest *fa
 	return busiest, maxCount
 }
 
-// isFallbackRate reports whether f is a gauge to which any other count of the requests is preferred: a named rate, or one
-// that holds its value like a setting. The greatest measurement of the last minute changes about once a minute.
+// isFallbackRate reports whether f is a gauge to which any other count of the requests is preferred, because it
+// holds its value like a setting. The greatest measurement of the last minute changes about once a minute.
 func (d *detector) isFallbackRate(f *family) bool {
 	const minCellsPerChange = 10
-	if f.IsNamedRate || f.Instrument != semconv.Gauge {
-		return f.IsNamedRate
+	if f.Instrument != semconv.Gauge {
+		return false
 	}
 	maxima, _ := d.buildRecentExtremes(f, false)
 	maxima = slices.DeleteFunc(maxima, func(sample changepoint.Sample) bool { return sample.Sum == 0 })
