@@ -3,6 +3,7 @@ package investigate
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/explain"
@@ -143,6 +145,12 @@ func (e *Engine) AnalyzeWithHypotheses(
 	if err != nil || first.result != nil {
 		return first.result, first.incidents, err
 	}
+	if hidden := first.stage.expiry.baselineSignals; hidden != (signalSet{}) {
+		second, err := first.stage.searchCauses(ctx, request, followUp{hiddenSignals: hidden, firstScope: first.stage.scope})
+		if err != nil || second.result != nil && len(second.result.Causes) > 0 {
+			return second.result, second.incidents, err
+		}
+	}
 	// The absence of a cause says nothing about health, because many steps can drop a symptom.
 	timer := e.startSteps()
 	measurements, err := first.stage.measureBounds(ctx)
@@ -207,6 +215,10 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 	if err != nil {
 		return s, err
 	}
+	diagnoses = slices.DeleteFunc(diagnoses, func(diagnosis *attribution.Diagnosis) bool {
+		symptom := diagnosis.GetSymptom() // Raw records still have the hidden signals, and without spans the scope is wider.
+		return plan.hiddenSignals[symptom.Signal] || plan.firstScope != nil && plan.firstScope.Services[symptom.Service] == nil
+	})
 	if err := (&onsetStage{details}).dateReport(ctx, diagnoses, endedSymptoms); err != nil {
 		return s, err
 	}

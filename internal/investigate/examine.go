@@ -26,6 +26,7 @@ func (t *servicesTask) buildRequest(tables summary.Tables) rollup.Request {
 	if t.Metric != "" {
 		request.Tables, request.MetricName = tables|summary.Metrics, t.Metric
 	}
+	t.Layout.HiddenSignals.restrictRequest(&request)
 	return request
 }
 
@@ -35,7 +36,7 @@ func mapRollups[Element any](
 ) (elements []Element, err error) {
 	var mutex sync.Mutex
 	err = r.Rollups.Visit(ctx, r.snapshot, task.buildRequest(tables), func(rollups *summary.Summary) error {
-		element := convert(rollups)
+		element := convert(task.Layout.HiddenSignals.hideRecords(rollups))
 		mutex.Lock()
 		defer mutex.Unlock()
 		elements = append(elements, element)
@@ -122,6 +123,7 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]findin
 				if err != nil {
 					return nil, err
 				}
+				rollups = task.Layout.HiddenSignals.hideRecords(rollups)
 				firstPoints, err := r.addFirstPoints(ctx, timeline, rollups)
 				if err != nil {
 					return nil, err

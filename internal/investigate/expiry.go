@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -22,12 +23,54 @@ type expiry struct {
 	omission string
 	// hasNoWindow means that too little of the current window has a constant set of signals.
 	hasNoWindow bool
+	// baselineSignals are those whose expiry has discarded a given baseline that still has another signal.
+	baselineSignals signalSet
+}
+
+// signalSet is indexed by model.Signal.
+type signalSet [model.SignalCount]bool
+
+// restrictRequest removes the tables of the signals of s from request, which then needs none of their expired cells.
+func (s signalSet) restrictRequest(request *rollup.Request) {
+	for _, signal := range model.Signals {
+		if s[signal] {
+			request.Tables &^= summary.GetSignalTables(signal) &^ summary.Activity
+		} else if s != (signalSet{}) {
+			request.Signals = append(request.Signals, signal)
+		}
+	}
+}
+
+// hideRecords returns rollups, a result of restrictRequest, with empty cells for the signals of s.
+func (s signalSet) hideRecords(rollups *summary.Summary) *summary.Summary {
+	if s == (signalSet{}) {
+		return rollups
+	}
+	rollups = new(*rollups)
+	rollups.Activity = slices.Clone(rollups.Activity)
+	if cellCount := len(rollups.Activity); s[model.Traces] {
+		rollups.Requests, rollups.Calls = make([]summary.SpanCell, cellCount), make([]summary.SpanCell, cellCount)
+	}
+	for index := range rollups.Activity {
+		cell := &rollups.Activity[index]
+		if s[model.Traces] {
+			cell.SpanCount, cell.ErrorStatusCount = 0, 0
+		}
+		if s[model.Logs] {
+			cell.LogCount, cell.WarningLogCount, cell.ErrorLogCount = 0, 0, 0
+		}
+		if s[model.Metrics] {
+			cell.PointCount = 0
+		}
+	}
+	return rollups
 }
 
 // excludeExpiredTimes returns the part of windows that can be examined.
 func (r reader) excludeExpiredTimes(ctx context.Context, windows windowPair) (_ windowPair, found expiry, _ error) {
 	bounds := windows.current.Union(windows.baseline)
 	var expiredSignals []string
+	var baselineLimit int64
 	for _, signal := range model.Signals {
 		retainedFrom := r.snapshot.RetainedFrom[signal]
 		if retainedFrom > getHistoryLimit(windows.current.Start) || retainedFrom > bounds.Start {
@@ -42,22 +85,33 @@ func (r reader) excludeExpiredTimes(ctx context.Context, windows windowPair) (_ 
 				continue
 			}
 		}
-		windows.retainedFrom = max(windows.retainedFrom, retainedFrom)
+		if windows.retainedFrom = max(windows.retainedFrom, retainedFrom); !windows.hiddenSignals[signal] {
+			baselineLimit = max(baselineLimit, retainedFrom)
+		}
 	}
 	if len(expiredSignals) == 0 {
 		return windows, found, nil
 	}
 	found.omission = "The " + strings.Join(expiredSignals, " and the ") + " have expired"
-	start := ceilTime(windows.retainedFrom, minute)
-	if !windows.baseline.IsEmpty() && windows.baseline.Start < windows.retainedFrom {
-		windows.baseline.Start = start
-		if windows.baseline.End-start >= minute {
+	if windows.hiddenSignals != (signalSet{}) {
+		found.omission += ", so only the other signals were compared"
+	}
+	if !windows.baseline.IsEmpty() && windows.baseline.Start < baselineLimit {
+		windows.baseline.Start = ceilTime(baselineLimit, minute)
+		if windows.baseline.End-windows.baseline.Start >= minute {
 			found.omission += ", so the baseline was shortened"
 		} else {
+			for _, signal := range model.Signals {
+				found.baselineSignals[signal] = ceilTime(r.snapshot.RetainedFrom[signal], minute) > windows.baseline.End-minute
+			}
+			if !slices.Contains(found.baselineSignals[:], false) {
+				found.baselineSignals = signalSet{}
+			}
 			windows.baseline, found.omission = model.TimeRange{}, found.omission+", so the baseline was not used"
 		}
 	}
 	if windows.retainedFrom > getHistoryLimit(windows.current.Start) {
+		start := ceilTime(windows.retainedFrom, minute)
 		length := windows.current.End - start
 		if found.hasNoWindow = length < 2*minute; !found.hasNoWindow {
 			windows.current.Start = max(windows.current.Start, start+model.FloorTime(min(max(length/8, minute), defaultBaselineNanos), minute))

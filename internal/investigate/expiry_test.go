@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -87,18 +86,47 @@ func TestAnalyzeKeepsTheBaselineOfATenantThatLacksTheExpiredSignal(t *testing.T)
 	}
 }
 
-func TestKnownBugExpiredSpansDiscardABaselineOfMetrics(t *testing.T) {
+func TestABaselineIsComparedByTheSignalsThatItRetains(t *testing.T) {
 	t.Parallel()
-	data := newExpiringTelemetry(model.Traces, -3600, 1)
-	for seconds := -7200.0; seconds < 0; seconds += 15 {
-		data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
-			blocktest.Row{"name": "kafka_consumergroup_lag", "value": selectValue(seconds > -5000, 3000.0, 3)})
+	for _, testCase := range []struct {
+		expired, faulty      model.Signal
+		faultyService, scope string
+		expected             string
+	}{
+		{model.Traces, model.Metrics, "payments", "", "payments"},
+		{model.Traces, model.Metrics, "payments", "gateway", "payments"},
+		{model.Traces, model.Metrics, "reports", "gateway", ""},
+		{model.Traces, model.Logs, "payments", "", "payments"},
+		{model.Logs, model.Metrics, "payments", "", "payments"},
+		{model.Logs, model.Traces, "payments", "gateway", "payments"},
+		{model.Metrics, model.Traces, "payments", "", "payments"},
+	} {
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
+			t.Parallel()
+			data, instance := newExpiringTelemetry(testCase.expired, -6600, 1), testInstance{service: testCase.faultyService}
+			for seconds := -7200.0; seconds < 0; seconds += 2 {
+				switch isFaulty := seconds > -6500; testCase.faulty {
+				case model.Metrics:
+					data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "kafka_consumergroup_lag", "value": selectValue(isFaulty, 3000.0, 3)})
+				case model.Logs:
+					data.addLog(instance, seconds, selectValue(isFaulty, "cannot write the journal", "journal written"), isFaulty)
+				default:
+					data.addRequest(seconds, data.drawHop("gateway", 2, 0), testHop{testInstance: instance, name: "GET /fees", ownMillis: selectValue(isFaulty, 900.0, 20)})
+				}
+			}
+			snapshot := getTelemetrySnapshot()
+			snapshot.RetainedFrom[testCase.expired] = convertSeconds(-3600)
+			request := Request{Service: testCase.scope, Current: newTestWindow(-600, 0), Baseline: newTestWindow(-7100, -6500)}
+			result, err := data.newEngine().Analyze(t.Context(), snapshot, request)
+			if err != nil {
+				t.Fatal(err)
+			} else if testCase.expected == "" {
+				checkInconclusive(t, result)
+			} else if len(result.Causes) != 1 || result.Causes[0].Service != testCase.expected || strings.Contains(result.Causes[0].Summary, "charged") {
+				t.Errorf("summary=%q, expected one cause in %s, without the first retained logs", result.Summary, testCase.expected)
+			} else if result.Baseline != request.Baseline || !strings.Contains(fmt.Sprint(result.Gaps), "have expired") {
+				t.Errorf("baseline=%v gaps=%q, expected the given baseline and the expiry", result.Baseline, result.Gaps)
+			}
+		})
 	}
-	snapshot, request := getTelemetrySnapshot(), Request{Current: newTestWindow(-600, 0), Baseline: newTestWindow(-7000, -6400)}
-	snapshot.RetainedFrom[model.Traces] = convertSeconds(-3600)
-	result, err := data.newEngine().Analyze(t.Context(), snapshot, request)
-	if err != nil || result.Verdict == report.VerdictNoAnomaly {
-		t.Fatalf("result=%+v error=%v, expected another verdict than %s", result, err, report.VerdictNoAnomaly)
-	}
-	knownbugtest.ExpectFailure(t, "shortest_retention_cuts_baseline", compareFirstCause(result, "payments service"))
 }

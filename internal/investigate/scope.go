@@ -115,7 +115,7 @@ func (a *screenStage) screenWindow(ctx context.Context, defaultEnd, searchEnd in
 	if err != nil {
 		return err
 	}
-	a.windows.searchEnd = searchEnd
+	a.windows.searchEnd, a.windows.hiddenSignals = searchEnd, a.followUp.hiddenSignals
 	if a.windows, a.expiry, err = a.excludeExpiredTimes(ctx, a.windows); err != nil || a.expiry.hasNoWindow {
 		return err
 	}
@@ -162,7 +162,7 @@ func (a *screenStage) widenScope(ctx context.Context) error {
 	a.scope.RemoveServices(func(name string, service *detect.Findings) bool {
 		return knownFindings[name] == nil && service.Rates[model.Traces] > 0
 	})
-	if len(a.scope.Services) > len(knownFindings) {
+	if len(a.scope.Services) > len(knownFindings) && !a.windows.hiddenSignals[model.Traces] {
 		a.notes = append(a.notes, a.scope.Root+" has no traces, so all services without traces were examined.")
 	}
 	return nil

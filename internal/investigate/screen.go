@@ -54,7 +54,7 @@ func (r reader) screenService(timeline *changepoint.Timeline, task servicesTask,
 // runScreen screens services, or the whole tenant, on a.layout. It omits some services that have no record there.
 func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*detect.Findings, error) {
 	task := servicesTask{Services: services, Layout: a.layout, OmitsDetails: !a.isLarge && !a.layout.IsOpen && services != nil}
-	if a.isLarge {
+	if a.isLarge && a.layout.HiddenSignals == (signalSet{}) {
 		task.IndexLayouts = selectIndexLayouts(a.layout, a.snapshot.Epoch.SealedAt, a.windows.retainedFrom)
 	}
 	findings, err := screenStep.runOnOwners(ctx, a.reader, task)

@@ -124,6 +124,9 @@ type followUp struct {
 	changes map[string][]bounds.Change
 	// readsHistory extends the reads of raw records to older times.
 	readsHistory bool
+	// hiddenSignals is expiry.baselineSignals, and firstScope the scope that all signals have given.
+	hiddenSignals signalSet
+	firstScope    *localize.Scope
 }
 
 // planFollowUp returns a followUp, and whether it can find a cause that the detection of a has not.

@@ -35,6 +35,8 @@ type windowPair struct {
 	searchEnd int64
 	// retainedFrom, if not zero, bounds the cells before current. See excludeExpiredTimes.
 	retainedFrom int64
+	// hiddenSignals have expired in baseline, and are left out of both windows.
+	hiddenSignals signalSet
 }
 
 // getDefaultEnd returns the end of the current window of a request that names none.
@@ -88,6 +90,8 @@ type cellLayout struct {
 	Grids        summary.Grids `cbor:"1,keyasint"`
 	CurrentStart int           `cbor:"2,keyasint"`
 	IsOpen       bool          `cbor:"3,keyasint"`
+	// HiddenSignals are not read, and have no record in any cell.
+	HiddenSignals signalSet `cbor:"4,keyasint,omitzero"`
 }
 
 func (l cellLayout) buildTimeline() *changepoint.Timeline {
@@ -182,7 +186,7 @@ func (p precision) layOutCells(windows windowPair) cellLayout {
 	}
 	current := model.TimeRange{Start: model.FloorTime(windows.current.Start, summary.BucketNanos)}
 	current.End = max(round(windows.current.End), current.Start+summary.BucketNanos, windows.searchEnd)
-	layout := cellLayout{IsOpen: windows.baseline.IsEmpty()}
+	layout := cellLayout{IsOpen: windows.baseline.IsEmpty(), HiddenSignals: windows.hiddenSignals}
 	if layout.IsOpen {
 		layout.Grids = removeExpiredCells(p.layOutLookback(current), windows.retainedFrom)
 	} else {

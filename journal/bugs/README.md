@@ -23,7 +23,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
-- [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
 - [A pattern masks the truncated sentences of reports](truncation-masks-unmatched-text.md)
 
 ## Limits
@@ -701,6 +700,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A shard without a quorum failed the reads of all tenants](shard-without-quorum-fails-all-reads.md)
 - [A short alert never paged while its group caught up](short-alert-is-lost-in-catch-up.md)
 - [A bucket outage of 2 s failed a cold read that was under way](short-outage-fails-running-cold-read.md)
+- [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
 - [Sign-in failed with three valid provider settings](sign-in-fails-with-valid-providers.md)
 - [A sign-out revoked nothing on a restarted node, and a restore forgot it](sign-out-is-forgotten.md)
 - [A slow but working bucket failed cold queries](slow-bucket-fails-cold-reads.md)

@@ -1,6 +1,6 @@
 # Expired spans discard a baseline of metrics
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester, in the documents.
 
@@ -9,6 +9,11 @@ The report names the expiry.
 
 **Cause.** All signals share one timeline. A signal expires one part at a time, so its remains in the baseline would look like a change of traffic.
 
-**Fix.** Not attempted. A second search needs the expired signal hidden from each read of rollups and rows, from the keys of their caches, and from the symptom index.
+**Fix.** If the search without the baseline finds no cause, a second one compares it, with the expired signals left out of the rollups of both windows. The layout
+of the cells names those signals, so it is part of each cache key. Its causes must be in the first search's scope, and in a signal that both windows have.
 
-**Test.** `TestKnownBugExpiredSpansDiscardABaselineOfMetrics`, an expected failure.
+**Failed attempt.** When the search for the onset also went back beyond the expiry, the first retained logs were quoted as new.
+
+**Test.** `TestABaselineIsComparedByTheSignalsThatItRetains`. Its first case was the expected failure.
+
+**Cost.** A second search, without the symptom index, for a request with such a baseline and no other cause. An onset before the expiry is not dated.
