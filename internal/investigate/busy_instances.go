@@ -60,11 +60,12 @@ func (a *verificationStage) confirmBusiestInstance(ctx context.Context, symptom 
 		times.End -= minute // Each maximum extends into the next minute.
 	}
 	current, err := readLevel(times, 2*minute)
-	if err != nil || current.Weight == 0 {
+	switch {
+	case err != nil || current.Weight == 0:
 		return false, err
-	} else if symptom.FullestInstance.Key != "" {
+	case symptom.FullestInstance.Key != "":
 		return current.GetLevel() >= minShiftShare*symptom.Limit, nil
-	} else if symptom.Kind == detect.Saturation {
+	case symptom.Kind == detect.Saturation:
 		return (current.GetLevel()-symptom.Baseline)/(symptom.Current-symptom.Baseline) >= minShiftShare, nil
 	}
 	// The worst process of the baseline shows how much the processes differ by chance, or always.

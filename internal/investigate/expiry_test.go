@@ -118,13 +118,14 @@ func TestABaselineIsComparedByTheSignalsThatItRetains(t *testing.T) {
 			snapshot.RetainedFrom[testCase.expired] = convertSeconds(-3600)
 			request := Request{Service: testCase.scope, Current: newTestWindow(-600, 0), Baseline: newTestWindow(-7100, -6500)}
 			result, err := data.newEngine().Analyze(t.Context(), snapshot, request)
-			if err != nil {
+			switch {
+			case err != nil:
 				t.Fatal(err)
-			} else if testCase.expected == "" {
+			case testCase.expected == "":
 				checkInconclusive(t, result)
-			} else if len(result.Causes) != 1 || result.Causes[0].Service != testCase.expected || strings.Contains(result.Causes[0].Summary, "charged") {
+			case len(result.Causes) != 1 || result.Causes[0].Service != testCase.expected || strings.Contains(result.Causes[0].Summary, "charged"):
 				t.Errorf("summary=%q, expected one cause in %s, without the first retained logs", result.Summary, testCase.expected)
-			} else if result.Baseline != request.Baseline || !strings.Contains(fmt.Sprint(result.Gaps), "have expired") {
+			case result.Baseline != request.Baseline || !strings.Contains(fmt.Sprint(result.Gaps), "have expired"):
 				t.Errorf("baseline=%v gaps=%q, expected the given baseline and the expiry", result.Baseline, result.Gaps)
 			}
 		})

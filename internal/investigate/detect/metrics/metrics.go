@@ -191,11 +191,14 @@ func (d *detector) payForSearch() {
 		own := d.families[slices.IndexFunc(d.families, func(f *family) bool { return f.name == d.symptoms[index].Name })]
 		subjects := map[subject]bool{}
 		for _, f := range d.families {
-			if f.Class == own.Class && f.Class == semconv.ClassLag {
-				subjects[subject{f.Resource, f.Peer, f.Member, f.IsClient}] = true
-			} else if f.Class == own.Class {
-				subjects[subject{f.Resource, f.Peer, "", f.IsClient}] = true
+			if f.Class != own.Class {
+				continue
 			}
+			key := subject{resource: f.Resource, peer: f.Peer, isClient: f.IsClient}
+			if f.Class == semconv.ClassLag {
+				key.queue = f.Member
+			}
+			subjects[key] = true
 		}
 		d.symptoms[index].PayForSearch(len(subjects))
 	}
