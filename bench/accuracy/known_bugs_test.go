@@ -38,7 +38,7 @@ func TestFixedBugsOfGeneratedCases(t *testing.T) {
 	}{
 		{"families", "sudden_loss", []uint64{100, 101, 102, 103}, score.Top1, 1},
 		{"families", "recent_loss_in_sparse_points", []uint64{100, 104}, score.Abstention, 1},
-		{"large", "services_400", []uint64{11032}, score.FalseCause, 0},
+		{"large", "services_400", []uint64{75, 11032}, score.FalseCause, 0},
 		{"large", "services_400", []uint64{11004, 11033, 11039}, score.Abstention, 0},
 	} {
 		t.Run(fmt.Sprint(testCase.family, " ", testCase.measure), func(t *testing.T) {
@@ -57,6 +57,5 @@ func TestKnownBugsOfGeneratedCases(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "investigation_costlier_customer", gradeCase(t, "triggers", "costlier_requests", 6, score.Mechanism, 1))
 	knownbugtest.ExpectFailure(t, "investigation_partial_loss_in_metrics", gradeCase(t, "families", "recent_loss_in_sparse_points", 102, score.Top1, 1))
 	knownbugtest.ExpectFailure(t, "investigation_release_drops_calls", gradeCase(t, "families", "release_drops_calls", 103, score.Top1, 1))
-	knownbugtest.ExpectFailure(t, "investigation_drift_in_large_fleet", gradeCase(t, "large", "services_400", 75, score.FalseCause, 0))
 	knownbugtest.ExpectFailure(t, "investigation_drift_in_large_fleet", gradeCase(t, "large", "services_400", 11028, score.FalseCause, 0))
 }

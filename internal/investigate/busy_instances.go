@@ -63,7 +63,7 @@ func (a *verificationStage) confirmBusiestInstance(ctx context.Context, symptom 
 	switch {
 	case err != nil || current.Weight == 0:
 		return false, err
-	case symptom.FullestInstance.Key != "":
+	case symptom.FullestInstance.Key != "" || symptom.HasFallenToLimit():
 		return current.GetLevel() >= minShiftShare*symptom.Limit, nil
 	case symptom.Kind == detect.Saturation:
 		return (current.GetLevel()-symptom.Baseline)/(symptom.Current-symptom.Baseline) >= minShiftShare, nil

@@ -273,3 +273,26 @@ func TestAPoolIsComparedWithTheLimitOfItsProcess(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFullPodIsFoundAtAnyPhaseOfSlowScrapes(t *testing.T) {
+	t.Parallel()
+	for _, podCount := range []int{2, 6} {
+		for phase := 0.0; phase < 60; phase += 10 {
+			for laterUse, expectedCauseCount := range map[float64]int{492: 1, 300: 0} {
+				data := newTelemetry()
+				for index := range podCount {
+					instance := testInstance{service: "payments", index: index}
+					for seconds := -3600 + phase + float64(index*23%60); seconds < 0; seconds += 60 {
+						use := selectValue(index == 0 && seconds > -900, laterUse, 250+10*float64(index)) * (1 + 0.005*data.Float64())
+						data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": containerUseName, "value": 1e6 * use})
+						data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": containerLimitName, "value": 5e8})
+					}
+				}
+				if result := data.analyzeAt(t, 0, Request{Service: "payments"}); len(result.Causes) != expectedCauseCount {
+					t.Errorf("pod_count=%d phase=%g later_use=%g: summary=%q, expected cause_count=%d",
+						podCount, phase, laterUse, result.Summary, expectedCauseCount)
+				}
+			}
+		}
+	}
+}

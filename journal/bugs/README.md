@@ -325,6 +325,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The stated use of a full pod is that of a larger one](investigation-figure-of-larger-pod.md)
 - [A first limit that a container already fills is missed](investigation-first-limit.md)
 - [The caller of a flapping service was blamed](investigation-flapping-callee.md)
+- [One full pod was missed at some phases of slow scrapes](investigation-full-pod-with-slow-scrapes.md)
 - [The fault of one process "ended" between its exports](investigation-harm-ends-between-points.md)
 - [Another incident hid ongoing harm](investigation-harm-hidden-by-other-incident.md)
 - [Changes of sampling and of the mix were causes](investigation-harmless-change-is-cause.md)

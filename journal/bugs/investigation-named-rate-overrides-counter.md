@@ -11,5 +11,4 @@ Status: fixed
   ends in `per_sec`. A gauge that remains is [ranked by its data](investigation-small-counter-hides-rate-gauge.md).
 - **Failed attempt.** Removing the gauge beside spans made `error_rate` a false cause in `large/services_400/11032`. It therefore still weighs other gauges.
 - **Test.** `TestAGaugeThatIsNamedAsARateNeverOverridesOtherRequestCounts`, seen failing. `TestAGaugeThatIsNamedAsARateShowsALoss` has the opposite.
-- **Cost.** As in 0.5.0, a gauge with the prefix of an application, such as `shop_requests_per_second`, shows no loss without the unit `/s`. A named rate no longer
-  refutes a fall of sampled spans, so `large/services_400/75` has its false cause again (`investigation_drift_in_large_fleet`).
+- **Cost.** As in 0.5.0, a gauge with the prefix of an application, such as `shop_requests_per_second`, shows no loss without the unit `/s`.

@@ -154,6 +154,12 @@ func (s *Symptom) IsPartialLoss() bool {
 	return s.Kind == Throughput && !isMostlyLost(&s.Shift)
 }
 
+// HasFallenToLimit reports whether s is a use that has not risen, but is near a limit that is lower or new. The free part
+// of a resource falls too, but to far below Limit.
+func (s *Symptom) HasFallenToLimit() bool {
+	return s.Limit > 0 && s.Current <= s.Baseline && 3*s.Current >= 2*s.Limit
+}
+
 // HasSameSeries reports whether s and other, which belong to one service, measure the same records.
 func (s *Symptom) HasSameSeries(other *Symptom) bool {
 	return s.Kind == other.Kind && s.Signal == other.Signal && s.Name == other.Name && s.Peer == other.Peer &&

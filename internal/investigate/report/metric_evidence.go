@@ -212,11 +212,14 @@ func (m MetricQuery) ComputeLevel(rows []query.Row) (level, weight float64) {
 	}
 	// A process with fewer points has started or stopped in the window. A bad one can get few of the requests.
 	const minWeightShare, minRequestCount = 0.85, 30
-	minWeight := minWeightShare * weight
+	minWeight := min(minWeightShare*weight, max(weight-1, 2)) // The phase of its exports can cost a process one point.
 	if m.Symptom.Kind != detect.Saturation {
 		minWeight = minRequestCount
 	}
 	level, sign := math.NaN(), m.Symptom.Current-m.Symptom.Baseline
+	if m.Symptom.HasFallenToLimit() {
+		sign = 1
+	}
 	for _, process := range slices.Sorted(maps.Keys(rowsByProcess)) {
 		processLevel, processWeight := m.computeTotalLevel(rowsByProcess[process])
 		if processWeight >= minWeight && (math.IsNaN(level) || sign*(processLevel-level) > 0) {

@@ -74,7 +74,8 @@ func (d *detector) buildMinima(f *family) changepoint.Series {
 }
 
 // buildRecentExtremes returns the greatest, or with isMinimum the least, value of a gauge or rate of one stream of a
-// counter in the minute up to each cell. Instances that report at different times thus all count in every cell.
+// counter in the minute up to each cell. That includes all of a longer cell that overlaps the minute.
+// Instances that report at different times thus all count in every cell.
 func (d *detector) buildRecentExtremes(f *family, isMinimum bool) (changepoint.Series, detect.Measure) {
 	measure, cells := detect.MeasureStreamRate, d.timeline.Cells
 	if f.Instrument == semconv.Gauge {
@@ -86,7 +87,7 @@ func (d *detector) buildRecentExtremes(f *family, isMinimum bool) (changepoint.S
 		}
 		total := f.cells[cell]
 		for earlier := cell - 1; earlier >= 0 && cells[earlier].End == cells[earlier+1].Start &&
-			cells[cell].End-cells[earlier].Start <= int64(time.Minute); earlier-- {
+			cells[cell].End-cells[earlier].End < int64(time.Minute); earlier-- {
 			total.Add(&f.cells[earlier])
 		}
 		if isMinimum {
