@@ -99,9 +99,9 @@ func (a *coverageStage) addAssumptionNotes() {
 	a.addNodeOutageNote()
 	a.addPendingSourceNotes()
 	if slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.Status == coverage.StatusLost }) {
-		a.omissions = append(a.omissions, "A restore or a quorum recovery can have lost acknowledged records of the window.")
+		a.omissions = append(a.omissions, "A restore, a quorum recovery or a lost copy can have lost acknowledged records of the window.")
 	} else if slices.ContainsFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.HasPossibleLoss }) {
-		a.notes = append(a.notes, "A restore or a quorum recovery has lost acknowledged batches of another time. The window can "+
+		a.notes = append(a.notes, "A restore, a quorum recovery or a lost copy can have lost batches of another time. The window can "+
 			"lack those of a backfill or of a wrong clock, and any that the lost nodes acknowledged if they kept running.")
 	}
 }

@@ -27,6 +27,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 ## Limits
 
+- [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
 - [The agent acknowledges one copy](agent-acknowledges-one-copy.md)
 - [A retry was stored twice after the agent's source changed](agent-retry-across-source-change.md)
 - [A shard with a quorum refused writes for lack of its batch index](batch-index-blocks-writes.md)
@@ -83,7 +84,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A restore could select the backup of an abandoned attempt at a new cluster](abandoned-attempt-is-restored.md)
 - [Abandoned backups lost their objects, or were not recognized](abandoned-backup-cases.md)
 - [An erasure waited for the merge of a lost flushed part](absent-flush-blocks-erasure.md)
-- [An accepted loss failed reads, and its return doubled resent rows](accepted-loss-returns-after-resend.md)
 - [A request got 200 although some of it was ignored](acknowledged-request-partly-ignored.md)
 - [Lost nodes acknowledged batches after the stated gap](acknowledgements-after-a-recovery.md)
 - [Nodes never found the catalog through a seed without it](address-change-with-non-catalog-seed.md)

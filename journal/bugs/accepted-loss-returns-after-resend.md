@@ -1,6 +1,6 @@
 # An accepted loss failed reads, and its return doubled resent rows
 
-Status: fixed
+Status: limit
 
 **Found by** an independent model tester (`accepted_loss_returns_after_resend`, `lost_cold_parts_fail_reads`).
 
@@ -17,7 +17,8 @@ the shards flush the earlier ones, and the planner rewrites the part without the
 If the resend is itself lost, its part is later compared with the first.
 
 A record without a time is stored at another time by its resend (`untimed_resend_doubles_after_return`: 1,200 of 600 rows). If its index is lost too, it cannot be told from a new batch, so it marks the
-lost parts of its service at any time. Equal lines at different times are usual, so none is removed. A marked part returns if no later row equals one of its own apart from the time. Otherwise its absence is final.
+lost parts of its service at any time. Equal lines at different times are usual, so none is removed. A marked part returns if no later row equals one of its own apart from the time. Otherwise its absence is final (`untimed_resend_omits_returned_part`).
+The returned batch index has the first time of such rows, and could identify them. That was not built.
 
 **Failed attempts.** Making the absence final for every possible resend let one new record [hide a whole intact part](new-record-hides-returned-part.md). Doing so only for proven ones doubled the others,
 and doing so for every batch without times hid a part again (`returned_index_stays_lost` with `traffic`).
@@ -31,4 +32,5 @@ A new record that equals a lost one in its source, time and values counts as its
 
 **Test.** `TestPartReturnsWithoutItsResentRows`, `TestEqualRowFromBeforeALossIsNoResend`, `TestPartsOfTwoLossesReturnInAnyOrder`, `TestPartOfAManifestFileReturnsWithoutItsResentRows`,
 `TestReturningPartAwaitsEarlierResendsAndRefusesLaterOnes`, `TestFlushOfResendsAwaitsARunningSearch`, `TestPartStaysOmittedOnlyIfAnUntimedBatchHasOneOfItsLines` and `TestOnlyAResendWithoutTimesIsRecordedAsUntimed` each failed without their part of the fix.
-`TestAcceptedLossIsAGapUntilItsObjectReturns` and `TestAbsenceChangesNoSealedEpoch` cover the absence itself.
+`TestAcceptedLossIsAGapUntilItsObjectReturns` and `TestAbsenceChangesNoSealedEpoch` cover the absence itself. `TestOtherLinesOfAPartReturnAfterAnUntimedResend` is expected to fail.
+On processes, about 420 batches of 9 kinds and 9 identities had exact counts after a partial resend and after one that overlapped the return. Before, 152 of 406 stayed omitted.

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/tier"
@@ -180,20 +181,26 @@ func TestUntimedResendMarksOnlyThePartsThatCanHaveIt(t *testing.T) {
 	}
 }
 
+// returnAfterUntimedBatch loses the lines "ab", stores letters at another time, and returns once the part is compared.
+func (s lossScenario) returnAfterUntimedBatch(letters string) (lost *catalog.Part) {
+	lost = s.storeLines("ab")
+	restoreObject := s.loseObject(lost)
+	s.lineTime += int64(day)
+	requireSuccess(s.t, s.nodes[1].store.RecordUntimedResend(s.t.Context(), s.buildLines(letters), model.AllTime, 0))
+	s.storeLines(letters)
+	restoreObject()
+	s.waitUntil("the part is compared", func() bool {
+		current := s.state.GetPart(lost.ID)
+		return current == nil || current.Absence.IsFinal || !current.IsAbsent() || !current.IsLive()
+	})
+	return lost
+}
+
 func TestPartStaysOmittedOnlyIfAnUntimedBatchHasOneOfItsLines(t *testing.T) {
 	for letters, isOmitted := range map[string]bool{"x": false, "bx": true} {
 		t.Run(letters, func(t *testing.T) {
 			s := newLossScenario(t, Options{})
-			lost := s.storeLines("ab")
-			restoreObject := s.loseObject(lost)
-			s.lineTime += int64(day)
-			requireSuccess(t, s.nodes[1].store.RecordUntimedResend(t.Context(), s.buildLines(letters), model.AllTime, 0))
-			s.storeLines(letters)
-			restoreObject()
-			s.waitUntil("the part is compared", func() bool {
-				current := s.state.GetPart(lost.ID)
-				return current.Absence.IsFinal || !current.IsAbsent()
-			})
+			lost := s.returnAfterUntimedBatch(letters)
 			if s.isObjectPlanned(lost) == isOmitted {
 				t.Fatalf("is_planned=%t, expected the opposite", isOmitted)
 			}
@@ -201,4 +208,15 @@ func TestPartStaysOmittedOnlyIfAnUntimedBatchHasOneOfItsLines(t *testing.T) {
 			s.waitUntil("plans have the part", func() bool { return s.isObjectPlanned(lost) })
 		})
 	}
+}
+
+func TestOtherLinesOfAPartReturnAfterAnUntimedResend(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	s.returnAfterUntimedBatch("b")
+	s.advanceTime(0)
+	rows, violation := s.readRows(s.nodes[0].store, s.state.GetNewestEpoch())
+	if requireSuccess(t, violation); len(rows) != 2 {
+		violation = fmt.Errorf("row_count=%d, expected 2", len(rows))
+	}
+	knownbugtest.ExpectFailure(t, "untimed_resend_omits_returned_part", violation)
 }
