@@ -113,7 +113,7 @@ func (l *Log) AdmitRefusal(isIngest bool) bool {
 // Append masks record, also secret in it, and queues it. A later record with the same ID supersedes a started one.
 // If the queue stays full, the record goes to the node's log, without the text that an erasure could not reach there.
 func (l *Log) Append(record client.AuditRecord, secret string) {
-	lacksRules := l.options.CheckCatalog != nil && l.options.CheckCatalog() != nil
+	lacksRules := record.Tenant != "" && l.options.CheckCatalog != nil && l.options.CheckCatalog() != nil
 	maskRecord(&record, secret, l.options.GetMasker(record.Tenant))
 	l.mutex.Lock()
 	isFull := !l.waitForSpaceLocked()

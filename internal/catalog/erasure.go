@@ -39,13 +39,15 @@ type Erasure struct {
 	SealedValues []SealedValue `cbor:",omitempty"` // What it has collected from its rows. It only grows.
 	// AttributeHashes has one for the key of each attribute rule. It outlasts the erasure only if that has ended after
 	// it has masked rows, and before it has masked the quotes of their values.
-	AttributeHashes  []uint64 `cbor:",omitempty"`
-	RevokesSnapshots bool     `cbor:",omitempty"`
-	Phase            ErasurePhase
-	Wait             string `cbor:",omitempty"` // What it waits for, as a sentence for the operator.
-	StartedAt        int64  // Unix nanoseconds.
-	EndedAt          int64  `cbor:",omitempty"`
-	RowsMaskedAt     int64  `cbor:",omitempty"` // The end of ErasingRows. It is zero before model.Version060.
+	AttributeHashes []uint64 `cbor:",omitempty"`
+	// HasUnfinishedMatches is true if it has ended after it has masked matches, and before it has masked their copies.
+	HasUnfinishedMatches bool `cbor:",omitempty"`
+	RevokesSnapshots     bool `cbor:",omitempty"`
+	Phase                ErasurePhase
+	Wait                 string `cbor:",omitempty"` // What it waits for, as a sentence for the operator.
+	StartedAt            int64  // Unix nanoseconds.
+	EndedAt              int64  `cbor:",omitempty"`
+	RowsMaskedAt         int64  `cbor:",omitempty"` // The end of ErasingRows. It is zero before model.Version060.
 
 	// Step rises with each fence and each EndsStep, so that the command of an outdated coordinator fails.
 	Step uint32
@@ -86,8 +88,8 @@ type ErasureCounts struct {
 	HasRuleFileMatches bool `cbor:",omitempty"`
 	// HasOmittedValues is true if a limit has kept a value out of SealedValues, so that documents can still quote it.
 	HasOmittedValues bool `cbor:",omitempty"`
-	// HasOmittedMatches is HasOmittedValues for the other values of redact.ValueKind. HasUnattributedMatches is true if a
-	// derived record has then kept a match, which can be one of those.
+	// HasOmittedMatches is HasOmittedValues for the other values of redact.ValueKind, and also true after an erasure with
+	// HasUnfinishedMatches. HasUnattributedMatches is true if a derived record has then kept a match.
 	HasOmittedMatches, HasUnattributedMatches bool `cbor:",omitempty"`
 	// HasLongerAddresses is that of redact.ValueCollector. It is false before model.Version060.
 	HasLongerAddresses bool `cbor:",omitempty"`
@@ -199,7 +201,7 @@ type MaskCommand struct {
 
 // needsVersion060 reports whether c has a field that release 0.5.0 would ignore. c can be nil.
 func (c *ErasureCommand) needsVersion060() bool {
-	return c != nil && (c.Begin != nil && (c.Begin.AttributeHashes != nil || c.Begin.UnmatchedRules != 0) ||
+	return c != nil && (c.Begin != nil && (c.Begin.AttributeHashes != nil || c.Begin.UnmatchedRules != 0 || c.Begin.HasOmittedMatches) ||
 		c.Progress != nil && c.Progress.HasLongerAddresses ||
 		c.Mask != nil && (c.Mask.MatchedRules != 0 || c.Mask.HasOmittedMatches ||
 			slices.ContainsFunc(c.Mask.SealedValues, func(value SealedValue) bool { return value.Kind != redact.KindValue })))
@@ -317,7 +319,7 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 
 func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
 	if phase >= ErasureComplete {
-		erasure.AttributeHashes = erasure.listUnfinishedAttributes()
+		erasure.AttributeHashes, erasure.HasUnfinishedMatches = erasure.listUnfinishedAttributes(), erasure.hasUnfinishedMatches()
 	}
 	erasure.Phase, erasure.Step, erasure.Scan, erasure.Wait = phase, erasure.Step+1, ErasureScan{}, ""
 	erasure.PartsDeletedAt, erasure.WritesEndedAt = 0, 0
@@ -456,7 +458,7 @@ func (s *scalars) listInterruptedErasures() (erasures []Erasure) {
 		if erasure.IsRunning() || erasure.Phase == ErasureInterrupted {
 			erasures = append(erasures, Erasure{
 				ID: erasure.ID, Selector: erasure.Selector, Phase: ErasureInterrupted, StartedAt: erasure.StartedAt,
-				AttributeHashes: erasure.listUnfinishedAttributes(),
+				AttributeHashes: erasure.listUnfinishedAttributes(), HasUnfinishedMatches: erasure.hasUnfinishedMatches(),
 			})
 		}
 	}

@@ -48,7 +48,8 @@ func (c *contents) needsResultScan(erasure *Erasure) bool {
 	// Without a limit, the first scan has masked all that needs no key and no collected value.
 	canHaveCopies := len(erasure.AttributeHashes) > 0 || len(erasure.SealedValues) > 0
 	if selector.IsLimited() {
-		canHaveCopies = erasure.MaskedRows > 0 || selector.GetExpiredLogsEnd(c.getExpiredTimes(selector.Tenant)) > math.MinInt64
+		canHaveCopies = erasure.MaskedRows > 0 || erasure.HasOmittedMatches ||
+			selector.GetExpiredLogsEnd(c.getExpiredTimes(selector.Tenant)) > math.MinInt64
 	}
 	if c.ClusterVersion < model.Version060 || erasure.Phase != ErasingRows || erasure.MasksResults || !canHaveCopies {
 		return false

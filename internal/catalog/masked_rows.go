@@ -119,6 +119,25 @@ func (e *Erasure) listUnfinishedAttributes() []uint64 {
 	return e.AttributeHashes
 }
 
+// hasUnfinishedMatches returns the HasUnfinishedMatches that e has if it ends now.
+func (e *Erasure) hasUnfinishedMatches() bool {
+	return e.HasUnfinishedMatches || e.Phase < DeletingCopies &&
+		slices.ContainsFunc(e.SealedValues, func(value SealedValue) bool { return value.Kind == redact.KindMatch })
+}
+
+// HasUnfinishedMatches reports whether an erasure that has ended early can have masked matches in the rows of selector.
+func (s *State) HasUnfinishedMatches(selector *Selector) bool {
+	return slices.ContainsFunc(s.ListErasures(), func(other Erasure) bool {
+		return other.HasUnfinishedMatches && selector.sharesRowsWith(&other.Selector)
+	})
+}
+
+func (s *Selector) sharesRowsWith(other *Selector) bool {
+	return s.Tenant == other.Tenant && s.Times.Overlaps(other.Times) &&
+		(len(s.Signals) == 0 || slices.ContainsFunc(s.Signals, other.HasSignal)) &&
+		(len(s.Services) == 0 || slices.ContainsFunc(s.Services, other.HasService))
+}
+
 // hasDerivedRows reports whether anything is stored that could quote a value of erasure.
 func (c *contents) hasDerivedRows(erasure *Erasure) bool {
 	for _, part := range c.parts.byID.Scan {
@@ -131,10 +150,7 @@ func (c *contents) hasDerivedRows(erasure *Erasure) bool {
 
 // sharesAttributeWith reports whether e and other can select the same attribute of a row.
 func (e *Erasure) sharesAttributeWith(other Erasure) bool {
-	own, selector := &e.Selector, &other.Selector
-	return own.Tenant == selector.Tenant && own.Times.Overlaps(selector.Times) &&
-		(len(own.Signals) == 0 || slices.ContainsFunc(own.Signals, selector.HasSignal)) &&
-		(len(own.Services) == 0 || slices.ContainsFunc(own.Services, selector.HasService)) &&
+	return e.Selector.sharesRowsWith(&other.Selector) &&
 		slices.ContainsFunc(e.AttributeHashes, func(hash uint64) bool {
 			return slices.Contains(other.AttributeHashes, hash)
 		})

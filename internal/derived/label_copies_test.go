@@ -59,6 +59,10 @@ func TestRecordedLabelIsReportedExactlyIfItComesFromAMaskedValue(t *testing.T) {
 			[]redact.Rule{{Luhn: true}}, buildLine("pan 4111111111111111"),
 			newLogRule(`service_name="checkout" |~ "\\d{16}" | label_format copy="{{ .service_name | upper }}"`), nil, []string{"CHECKOUT"},
 		},
+		"digit of the value": {
+			[]redact.Rule{{Luhn: true}}, buildLine("card=4111111111111111 attempt=1"), newLogRule(`regexp "card=\\d+ attempt=(?P<copy>\\d+)"`),
+			nil, []string{"1"},
+		},
 		"part of a card": {
 			[]redact.Rule{{Luhn: true}}, buildLine("pan 4111111111111111"), newLogRule(`regexp "pan (?P<copy>\\d{12})"`),
 			[]string{"411111111111"}, []string{"555555555555"},

@@ -153,6 +153,9 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 			erasure.AttributeHashes = append(erasure.AttributeHashes, redact.HashKey(rule.Attribute))
 		}
 	}
+	// Without a limit, derived data loses every match, and needs no collected one.
+	erasure.HasOmittedMatches = selector.IsLimited() && len(erasure.AttributeHashes) < len(request.Rules) &&
+		s.state.HasUnfinishedMatches(&selector)
 	return erasure, record, s.checkDividedSeries(ctx, erasure, record.Key)
 }
 

@@ -10,7 +10,7 @@ import (
 // This file has what a fieldScanner knows of SQL, CSV and "key = value".
 
 var (
-	recordStartExpression = regexp.MustCompile(`^\{ \w+ = `)
+	recordStartExpression = regexp.MustCompile(`^\{ [^\s=:]+ = `)
 	// recordValueExpression matches the value of a member of a record of C#, and what follows it.
 	recordValueExpression = regexp.MustCompile(`^([^=\n{}"]+?)(?:, \w+ = | \})`)
 	// sqlOperandExpression matches SQL up to a column of a condition or an assignment.

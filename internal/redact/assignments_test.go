@@ -10,7 +10,8 @@ func TestUnquotedValueKeepsTheRestOfItsLine(t *testing.T) {
 	checkMasks(t, compileRules(t, redact.Rule{Attribute: "name"}),
 		"name=«N'Diaye» state=paid", "name=«N'Diaye» city=N'Djamena n=1", "name=«E'Lise» said 'hi' ok", "name=«N'Diaye» a='' n=1",
 		"name=N'«a b»' n=1", "name = N'«O''Brien b»' AND n = 1", `sql="SET name=E'«a b»'" n=1`, "name=b'«truncated text»",
-		"{ sql: UPDATE users SET active = 0, name = «NULL» WHERE id IN (SELECT id FROM closed) }", "User { Id = 1, Name = «Devi Rao» }")
+		"{ sql: UPDATE users SET active = 0, name = «NULL» WHERE id IN (SELECT id FROM closed) }",
+		"User { Größe = 1, Name = «Devi Rao» }")
 }
 
 func TestColumnOfSQLCanBeQuotedOrQualified(t *testing.T) {

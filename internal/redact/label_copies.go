@@ -165,8 +165,10 @@ func (f *copyFinder) applyRule(ctx context.Context, rule *RuleLabels, input labe
 // overlapsMask is false for text that the masked row or the rule still has. A mask can change such a label too, as when
 // a regular expression no longer matches the line.
 func (f *copyFinder) overlapsMask(rule *RuleLabels, value string) bool {
-	if count := countOccurrences(f.rows, f.row, value); count > 0 {
-		return countOccurrences(f.maskedRows, f.row, value) < count
+	for _, needsWholeWords := range [...]bool{true, false} { // A word such as 1 is also inside many values.
+		if count := countOccurrences(f.rows, f.row, value, needsWholeWords); count > 0 {
+			return countOccurrences(f.maskedRows, f.row, value, needsWholeWords) < count
+		}
 	}
 	return !strings.Contains(rule.Text, value)
 }
@@ -177,11 +179,21 @@ func (f *copyFinder) isMaskedCopy(rule *RuleLabels, name, value string) bool {
 	return (source.attributeKey != "" || f.isSelectedLabel([]byte(name))) && f.collector.isSeen[valueKey{KindValue, value}]
 }
 
-func countOccurrences(rows *block.Block, row int, text string) (count int) {
+func countOccurrences(rows *block.Block, row int, text string, needsWholeWords bool) (count int) {
 	for index := range rows.Columns {
 		column := &rows.Columns[index]
-		if valueIndex, exists := column.FindValueIndex(row); exists && column.Type.HasDictionary() && column.Name != block.ColumnTemplate {
-			count += bytes.Count(column.GetBytes(valueIndex), []byte(text))
+		valueIndex, exists := column.FindValueIndex(row)
+		if !exists || !column.Type.HasDictionary() || column.Name == block.ColumnTemplate {
+			continue
+		}
+		for data, end := column.GetBytes(valueIndex), 0; ; {
+			distance := bytes.Index(data[end:], []byte(text))
+			if distance < 0 {
+				break
+			}
+			if end += distance + len(text); !needsWholeWords || !isInsideWord(data, end-len(text)) && !isInsideWord(data, end) {
+				count++
+			}
 		}
 	}
 	return count

@@ -15,7 +15,11 @@ var (
 	// escapeSuffixExpression matches an escape of URLs, strings or a terminal. So it does those of quoted-printable text
 	// that neither a number nor a word after "key=" resembles.
 	escapeSuffixExpression = regexp.MustCompile(`(?:%(?:25)*[[:xdigit:]]{2}|\\(?:[abfnrtv]|x[[:xdigit:]]{2}|` +
-		`u[[:xdigit:]]{4}|[0-7]{1,3})|=[0235][A-F]|(?:=[\dA-F]{2}|\?[Qq]\?\S*)=[\dA-F]{2}|\[[\d;]*[mK])$`)
+		`u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|[0-7]{1,3})|=[0235][A-F]|(?:=[\dA-F]{2}|\?[Qq]\?\S*)=[\dA-F]{2}|\[[\d;]*[mK])$`)
+	// quotedPrintableExpression matches the other escapes of such text. Its group is the end of what can be a key.
+	quotedPrintableExpression = regexp.MustCompile(`([\w.\]"'-])?=[0-7][\dA-F]$`)
+	nextEscapeExpression      = regexp.MustCompile(`^=(?:[\dA-F]{2}|\r?\n)`)
+	entityExpression          = regexp.MustCompile(`&#?\w+;`)
 	// syslogEscapeExpression matches the escape of a control character by rsyslog.
 	syslogEscapeExpression = regexp.MustCompile(`#0[0-3][0-7]$`)
 	// addressPrefixExpression and addressSuffixExpression match what makes an email address another one.
@@ -64,7 +68,7 @@ func (p *pattern) findEnclosingValue(text []byte, match byteRange) (isInWord, is
 	if p.digitCount > 0 {
 		isInWord = len(suffix) > 0 && isDigit(suffix[0]) && isDigit(text[match.end-1]) || p.continuesNumber(text, match.start)
 	} else {
-		isInWord = continuesWord(p.value, decodeEscapes(suffix)) || p.continuesPrefix(text, match.start)
+		isInWord = p.continuesSuffix(suffix) || !isQuotedPrintable(prefix, suffix) && p.continuesPrefix(text, match.start)
 	}
 	if strings.IndexByte(p.value, '@') > 0 {
 		isInAddress = addressSuffixExpression.Match(suffix) ||
@@ -84,6 +88,18 @@ func (p *pattern) continuesNumber(text []byte, start int) bool {
 	return isInsideWord(text, start) && !isLetter(text[start-1]) && !endsWithAnyEscape(prefix, text[start]) &&
 		(p.digitCount < minPhoneDigitCount || !dialingPrefixExpression.Match(prefix)) &&
 		(p.digitCount < minSeparatedDigitCount || !countryCodeExpression.Match(prefix))
+}
+
+// isQuotedPrintable reports whether prefix ends with an escape such as =20 that follows no key, or that suffix repeats.
+func isQuotedPrintable(prefix, suffix []byte) bool {
+	match := quotedPrintableExpression.FindSubmatch(prefix)
+	return match != nil && (match[1] == nil || nextEscapeExpression.Match(suffix))
+}
+
+// continuesSuffix reports whether suffix continues the last word of the value. No writer escapes a letter of ASCII.
+func (p *pattern) continuesSuffix(suffix []byte) bool {
+	decodedSuffix := decodeEscapes(suffix)
+	return continuesWord(p.value, decodedSuffix) && (decodedSuffix[0] == suffix[0] || decodedSuffix[0] >= utf8.RuneSelf)
 }
 
 // continuesPrefix reports whether the value at start, which is no number, continues the word before it.
@@ -111,7 +127,7 @@ func decodeEscapes(text []byte) string {
 		text = newLayer(text).decodeBackslashes(byteRange{0, len(text)}).text
 		text = newLayer(text).decodePercents(byteRange{0, len(text)}).text
 	}
-	return html.UnescapeString(string(text))
+	return entityExpression.ReplaceAllStringFunc(string(text), html.UnescapeString)
 }
 
 // continuesWord reports whether the last letter of prefix and the first of suffix are in one word.

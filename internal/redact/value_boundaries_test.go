@@ -106,6 +106,12 @@ func TestLongerAddressInTheAlertOfAnotherServiceIsNotReported(t *testing.T) {
 	}
 }
 
+func TestValueIsMaskedBesideWhatOnlyResemblesAnEscapedLetter(t *testing.T) {
+	checkMasks(t, compileValues(t, "asha"),
+		"user=«asha»&ethnicity=x", "user=«asha»&micro=1", `C:\Users\«asha»\x64\a`, "Dear=20«asha»=2C", "=22«asha»=22", "To:=20«asha» a",
+		`\U0001F600«asha»`, "user=22asha n=1", "asha&eth;")
+}
+
 func TestNameThatEndsWithAValueIsKept(t *testing.T) {
 	const text = "k.ravi"
 	var err error

@@ -605,6 +605,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A label that a rule had renamed kept an erased value](renamed-label-keeps-erased-value.md)
 - [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
 - [A repeated change was stored again](repeated-change-is-stored-again.md)
+- [A limited erasure that was repeated after a cancel left a card number in alerts](repeated-erasure-forgets-canceled-matches.md)
 - [A repeated erasure was complete while notes had the value](repeated-erasure-leaves-value-in-notes.md)
 - [A repeated `increase` query changes under a pin](repeated-increase-changes-under-a-pin.md)
 - [A replaced agent waits for a batch that its predecessor acknowledged](replaced-agent-awaits-acknowledged-batch.md)

@@ -16,7 +16,7 @@ A recorded series with that label makes the erasure `incomplete`. It is not mask
 Where the rows are unknown, because logs have expired or the matches exceed their limit, each value that the erasure would select is reported. So are the words of a value in a label that no current rule or sender has.
 [Some copies of former rules](deleted-rule-keeps-unmatched-copy.md) are still missed.
 
-**Cost.** Each masked log row passes twice through each LogQL rule that selects it. If a tenant has rules, every erasure that masks a row reads its metrics twice.
+**Cost.** Each masked log row passes twice through each LogQL rule that selects it: with 100 such rules, 200,000 rows took 63 s instead of 7 s in one run. If a tenant has rules, every erasure that masks a row reads its metrics twice.
 
 **Test.** `TestRecordedLabelIsReportedExactlyIfItComesFromAMaskedValue`, `TestUncollectedLabelIsReportedOnlyIfItsRowsCanBeMissing`, and on real processes the attribute `login` of
 `TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed`, which failed without the fix.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Those requests confirm the catalog before they read the version. Audit records get the tenant's rules again when they are stored, which waits for the node's registration. Until then the spool lacks their text.
 
-**Cost.** Audit records are masked twice. If a node crashes before it has registered, those of that time lose their text.
+**Cost.** Audit records are masked twice. If a node stops before it has registered, those of tenants from that time lose their text.
 
 **Test.** `TestNodeWithoutTheCatalogDropsNoRequestAndStoresNoUnmaskedText`, which failed without the fix.

@@ -206,14 +206,16 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 	if entry.HasOmittedValues {
 		result.Remaining = append(result.Remaining,
 			fmt.Sprintf("the values that rules select by their context exceed value_count=%d, total_bytes=%d or "+
-				"size_bytes=%d, so reports, incidents and audit records can quote a value without its key; "+
+				"size_bytes=%d (before finalize-upgrade 256 values, with the matches of a limited erasure), "+
+				"so reports, incidents and audit records can quote a value without its key; "+
 				"the rows are masked",
 				redact.MaxQuotedValueCount, redact.MaxQuotedTotalBytes, redact.MaxQuotedValueBytes))
 	}
 	if entry.HasUnattributedMatches {
 		result.Remaining = append(result.Remaining, fmt.Sprintf("the matches in the selected rows exceed value_count=%d, "+
-			"total_bytes=%d or size_bytes=%d, and an alert or incident outside the scope has a match that can be one of them; "+
-			"check those, and erase it by value", redact.MaxQuotedValueCount, redact.MaxQuotedTotalBytes, redact.MaxQuotedValueBytes))
+			"total_bytes=%d or size_bytes=%d, or an earlier erasure has masked some and ended early; an alert or incident outside "+
+			"the scope has a match that can be one of them; check those, and erase it by value without a limit",
+			redact.MaxQuotedValueCount, redact.MaxQuotedTotalBytes, redact.MaxQuotedValueBytes))
 	}
 	if entry.HasLongerAddresses {
 		result.Remaining = append(result.Remaining, "a value is kept where punctuation joins it to a longer address, as "+
