@@ -43,7 +43,7 @@ type Store struct {
 	Queries         *query.Engine
 	// Ingest is ingest.Service.Write.
 	Ingest func(ctx context.Context, request ingest.Request) (ingest.Result, error)
-	// CheckCatalog fails until Catalog has the redaction rules from before the node's start.
+	// CheckCatalog fails while Catalog can lack an acknowledged redaction rule.
 	CheckCatalog func() error
 	// AcquireMaskers is erasure.Service.AcquireMaskers.
 	AcquireMaskers func(ctx context.Context, tenant string) (_ []*redact.Masker, release func(), _ error)

@@ -46,3 +46,16 @@ func (c *catalogAccess) ReadRedaction(ctx context.Context, tenant string) (*cata
 	}
 	return c.state.GetRedaction(tenant), nil
 }
+
+// CheckRedactionRules returns CodeUnavailable while the catalog can acknowledge a rule that State lacks, because this
+// node has not registered or has no lease. A removed node gets no further state, and must still store its audit.
+func (c *membership) CheckRedactionRules() error {
+	if err := c.CheckRegistration(); err != nil {
+		return err
+	}
+	if lease := c.lease.Load(); lease.isValid() && c.state.GetIndex() >= lease.firstIndex ||
+		c.state.GetRetirementReason(c.Self().ID) == catalog.Removed {
+		return nil
+	}
+	return model.Errorf(model.CodeUnavailable, "this node cannot confirm its redaction rules with the catalog")
+}

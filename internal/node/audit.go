@@ -24,14 +24,14 @@ const (
 func (n *node) createAudit() {
 	n.auditStore = &audit.Store{
 		Catalog: n.control.State(), ResolveSnapshot: n.control.ResolveSnapshot, Queries: n.queries, Ingest: n.ingest.Write,
-		AcquireMaskers: n.erasures.AcquireMaskers, CheckCatalog: n.control.CheckRegistration,
+		AcquireMaskers: n.erasures.AcquireMaskers, CheckCatalog: n.control.CheckRedactionRules,
 	}
 	if n.options.Config.Security.HasAudit() {
 		n.auditLog = audit.NewLog(audit.Options{
 			Node: n.options.Name, Directory: n.directory.getPath(auditDirectoryName), Store: n.auditStore.Write,
 			MaxQueueBytes: min(max(n.getMemoryShare(auditQueuePercent), minAuditQueueBytes), maxAuditQueueBytes),
 			GetMasker:     n.control.State().GetMasker, GetTime: n.control.Clock().GetTime, Logger: n.options.Logger,
-			CheckCatalog: n.control.CheckRegistration,
+			CheckCatalog: n.control.CheckRedactionRules,
 		})
 	}
 }

@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** It took the empty catalog, with cluster version 0 and no rules, for the current one.
 
-**Fix.** Those requests confirm the catalog before they read the version. Audit records get the tenant's rules again when they are stored, which waits for the node's registration. Until then the spool lacks their text.
+**Fix.** Those requests confirm the catalog before they read the version. Audit records get the tenant's rules again when they are stored, which waits until the node has registered and holds a read lease, since
+a node that is cut off can lack a newer rule too. Until then the spool lacks their text.
 
-**Cost.** Audit records are masked twice. If a node stops before it has registered, those of tenants from that time lose their text.
+**Cost.** Audit records are masked twice. They are not stored during an outage of the catalog, and if their node stops before that ends, those of tenants lose their text.
 
-**Test.** `TestNodeWithoutTheCatalogDropsNoRequestAndStoresNoUnmaskedText`, which failed without the fix.
+**Test.** `TestNodeWithoutTheCatalogDropsNoRequestAndStoresNoUnmaskedText` and `TestIsolatedNodeSpoolsNoAuditText`, which failed without the fix.

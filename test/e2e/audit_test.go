@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -53,5 +56,44 @@ func TestAuditSurvivesALostMajorityAndACrash(t *testing.T) {
 				len(changes.Records), exports.Records, changeCount, snapshot.ID)
 		}
 		return nil
+	})
+}
+
+// The other nodes could be running, and have acknowledged a rule that selects the value.
+func TestIsolatedNodeSpoolsNoAuditText(t *testing.T) {
+	t.Parallel()
+	const value = "acct-123456"
+	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3}, fastObjectStore+"security: {audit: {enabled: true}}")
+	isolatedNode, otherNodes := cluster.Nodes[0], cluster.Nodes[1:]
+	isolatedConnection, err := client.New(client.Options{URLs: []string{isolatedNode.URL}, RetryTimeout: -1})
+	requireNoError(t, err)
+	defer isolatedConnection.Close()
+	for _, node := range otherNodes {
+		node.Kill()
+	}
+	waittest.WaitUntil(t, waitTimeout, "the node is isolated", func() bool {
+		return strings.Contains(fmt.Sprint(isolatedConnection.CheckReady(t.Context())), "reaches neither the catalog")
+	})
+	if _, err := isolatedConnection.Call(t.Context(), http.MethodPost, "/api/v1/query", map[string]string{"signal": value}, nil); err == nil {
+		t.Fatalf("the query of signal=%s has succeeded", value)
+	}
+	var spool []byte
+	waittest.WaitUntil(t, waitTimeout, "the spool has the query", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(isolatedNode.DataDirectory, "audit", "*"))
+		for _, path := range paths {
+			content, _ := os.ReadFile(path) // The next attempt reads it again.
+			spool = append(spool, content...)
+		}
+		return bytes.Contains(spool, []byte("POST /api/v1/query"))
+	})
+	if bytes.Contains(spool, []byte(value)) {
+		t.Errorf("spool=%s has value=%s", spool, value)
+	}
+	for _, node := range otherNodes {
+		requireNoError(t, node.Start())
+	}
+	waittest.WaitUntil(t, waitTimeout, "the stored record has the body", func() bool {
+		page, err := connection.ListAuditRecords(t.Context(), client.AuditRequest{Route: "POST /api/v1/query"})
+		return err == nil && len(page.Records) == 1 && strings.Contains(page.Records[0].Body, value)
 	})
 }
