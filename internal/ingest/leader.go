@@ -129,10 +129,11 @@ func (s *Service) decode(
 			(incomingBatch.FormerSource != "" || incomingBatch.canHaveBeenSpread(identifyingBytes)) {
 			return errNoCatalog // waitForClock did not wait, and setRoutes needs the shard count.
 		}
-		if err := s.consumeRates(incomingBatch, len(decompressedData)); err != nil {
+		sentBytes := otlp.MeasureSentBytes(decompressedData)
+		if err := s.consumeRates(incomingBatch, sentBytes); err != nil {
 			return err
 		}
-		s.metrics.bySignal[stream.Signal].bytes.Add(float64(len(decompressedData)))
+		s.metrics.bySignal[stream.Signal].bytes.Add(float64(sentBytes))
 		maskedData, err := incomingBatch.maskPayload(ticket, &payload, decompressedData)
 		if err != nil {
 			return err

@@ -271,7 +271,9 @@ func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, syntax
 			if err != nil {
 				return err
 			}
-			if s.options.Catalog.GetClusterVersion() < model.Version050 { // A leader of 0.4.0 digests all bytes.
+			// A leader of 0.4.0 digests all bytes, and one of 0.5.0 counts both forms of a Loki push toward the tenant's rate.
+			if version := s.options.Catalog.GetClusterVersion(); version < model.Version050 ||
+				version < model.Version060 && syntax != otlp.SyntaxJSON {
 				payload = otlp.GetIdentifyingBytes(payload)
 			}
 			batch.Encoding, batch.Body = otlp.EncodingIdentity, payload

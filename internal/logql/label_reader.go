@@ -35,7 +35,7 @@ func NewLabelReader(ctx context.Context, source *syntax.LogQuery, rows *block.Bl
 func (r *LabelReader) ReadLabels(row int, appliesFilters bool) (labels map[string]string, err error) {
 	defer admission.RecoverPanic(&err)
 	current := r.reader.readLine(row)
-	if appliesFilters && (!matchStream(r.source.Matchers, current.stream) || !r.pipeline.process(current)) {
+	if appliesFilters && (!r.pipeline.demand.matchStream(r.source.Matchers, current.stream) || !r.pipeline.process(current)) {
 		return labels, nil
 	}
 	for index := 0; !appliesFilters && index < len(r.pipeline.stages); index++ {

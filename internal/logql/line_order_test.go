@@ -33,7 +33,7 @@ func pushLines(t *testing.T, pushes ...[]int) *Engine {
 			t.Fatal(err)
 		}
 		batch, err := otlp.Decode(payload, otlp.Options{
-			Tenant: "tenant", Signal: model.Logs, ReceiveTime: 20e9 + int64(index)*1e6, Source: fmt.Sprint(model.SharedSourcePrefix, 9-index),
+			Tenant: "tenant", Signal: model.Logs, ReceiveTime: 20e9 + int64(index)*1e6, Source: []string{"host", model.SharedSourcePrefix}[index%2],
 		})
 		if err != nil {
 			t.Fatal(err)

@@ -59,3 +59,9 @@ func GetExactBytes(payload []byte) []byte {
 	_, exactPayload := splitAmendment(payload)
 	return exactPayload
 }
+
+// MeasureSentBytes returns the size of payload for rate limits, in which the records of an amendment count once.
+func MeasureSentBytes(payload []byte) int {
+	identifyingBytes, exactPayload := splitAmendment(payload)
+	return max(len(identifyingBytes), len(exactPayload))
+}

@@ -224,5 +224,8 @@ func TestLokiPushKeepsItsIdentifyingBytes(t *testing.T) {
 		if err != nil || digest != testCase.expectedDigest || isAmended != testCase.isAmended {
 			t.Errorf("digest=%#x is_amended=%t error=%v, expected %+v", digest, isAmended, err, testCase)
 		}
+		if actual := otlp.MeasureSentBytes(payload); actual < len(identifyingBytes) || isAmended && actual > len(payload)*2/3 {
+			t.Errorf("metadata=%q counts sent_bytes=%d of payload_bytes=%d", testCase.metadata, actual, len(payload))
+		}
 	}
 }

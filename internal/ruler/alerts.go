@@ -105,7 +105,7 @@ func advanceAlerts(
 	}
 	for key, current := range byLabels {
 		if active[key] == nil {
-			current.FirstFalseAt = cmp.Or(current.FirstFalseAt, timeMillis)
+			current.FirstFalseAt, current.TrueUntil = cmp.Or(current.FirstFalseAt, timeMillis), 0
 		}
 	}
 	holdAlerts(slices.Collect(maps.Values(byLabels)))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -31,5 +32,23 @@ func TestLimitedErasureMasksAProjectedAlert(t *testing.T) {
 	data, _, err := MaskState(masker, wire.Marshal(groupState{Time: 3000, Rules: []ruleState{{Alerts: alerts}}}), false)
 	if err != nil || bytes.Contains(data, []byte("merchant-11")) {
 		t.Errorf("MaskState returned %q and error=%v, expected no value", data, err)
+	}
+}
+
+// The projections have read the records since 10 s. The direction is zero, as after a raise of the retention.
+func TestProjectionAppliesOnlyOnceItsRecordsCanHaveExpired(t *testing.T) {
+	current := parseRuleSet(t, time.Unix(0, 0), "groups: [{name: a, rules: [{alert: A, expr: 'count_over_time(m[1m]) > 0'}]}]").groups[0]
+	for retainedFrom, isDecided := range map[int64]bool{5e9: false, 15e9: true} {
+		e := &evaluation{group: current, time: time.Unix(40, 0)}
+		e.snapshot.RetainedFrom[model.Metrics] = retainedFrom
+		projection, previous := expiryProjection{evaluation: e, rule: current.Rules[0]}, []alert{{FiredAt: 1, TrueUntil: 70_000}}
+		alerts := advanceAlerts(projection.rule, previous, projection.projectPresence(t.Context(), nil, previous), 40_000, func([]*alert) {})
+		if isKept := alerts[0].ResolvedAt == 0; isKept != isDecided || isKept != (alerts[0].TrueUntil != 0) {
+			t.Errorf("retained_from=%d gives alert=%+v", retainedFrom, alerts[0])
+		}
+		samples, falseUntil := projection.projectAbsence(t.Context(), promql.Vector{{F: 1}}, 70_000)
+		if isFalse := len(samples) == 0; isFalse != isDecided || isFalse != (falseUntil != 0) {
+			t.Errorf("retained_from=%d gives samples=%v and false_until=%d", retainedFrom, samples, falseUntil)
+		}
 	}
 }

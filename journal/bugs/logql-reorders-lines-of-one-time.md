@@ -9,7 +9,7 @@ Status: open
 **Cause.** A row has no sequence number of its batch, the ordinal restarted whenever the time changed, and the accumulator broke ties by value.
 
 **Fix.** Partial. Decoder version 5 counts the earlier records of each time in the whole batch, and from cluster version 6 `first_over_time` and `last_over_time` break ties by that ordinal.
-The first time of each scope group counts from the batch's receive time, which orders the batches of a stream that is sent in order. LogQL no longer sorts by a shared source, which differs between those batches.
+The first time of each scope group counts from the batch's receive time, which orders the batches of a stream that is sent in order. LogQL no longer sorts by the source, which can differ between those batches.
 
 **Open.** A later time of a group can also have rows in an earlier batch, if the sender does not keep the order. Ordering those needs the receive time in every row.
 

@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** The digest of a batch is that of its conversion to OTLP, which those fixes had changed.
 
-**Fix.** A push converts to the bytes of 0.5.0 again. If the corrected form differs, it follows as an amendment, as for OTLP JSON. Nodes of 0.5.0 read that too.
+**Fix.** A push converts to the bytes of 0.5.0 again. If the corrected form differs, it follows as an amendment, as for OTLP JSON. It starts at `finalize-upgrade`, and counts once toward the
+tenant's rate; an independent model tester found that it had halved that.
 
 **Cost.** Such a push is converted twice, and has twice the bytes in the write-ahead log. If both forms together exceed the limit of a payload, it is stored as in 0.5.0.
 

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It pads the ID, and keeps the attribute. LogQL shows the ID as it was sent.
 
-**Cost.** Until `finalize-upgrade`, LogQL shows the sent form of a new line as `trace_id_extracted`. Such a push needs an [amendment](loki-retry-across-roll-is-stored-twice.md).
+**Cost.** It starts at `finalize-upgrade`. Such a push needs an [amendment](loki-retry-across-roll-is-stored-twice.md).
 
 **Test.** `TestLokiMetadataIsStoredAsAFieldOrAnAttribute`.

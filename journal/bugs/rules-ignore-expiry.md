@@ -15,7 +15,10 @@ A condition that further records can change in only one direction is also evalua
 until then, so a true presence or a false absence is proven for all of them. The state keeps only that time, and no expired record. No proven result can lose a page or keep a false alert.
 Such an alert keeps the time of its last real result, or a limited erasure would take its labels for those of masked rows (`TestLimitedErasureMasksAProjectedAlert`, seen failing).
 
-**Open.** Other conditions follow the remaining records. An average or a comparison of two series needs the expired values, which retention has to delete. Records that expired before the
+An independent model tester found that an erasure no longer resolved such an alert, and that a raised retention discarded the projections. They now leave out the records that can expire before the next
+evaluation, and apply whenever their own records can have expired, whatever the retention (`TestProjectionAppliesOnlyOnceItsRecordsCanHaveExpired`, seen failing).
+
+**Open.** A join is projected only as a whole, so it loses the proof of one side if the other has a short range, the opposite direction, or an alert of its own absence. That needs a projection for each operand. Other conditions follow the remaining records. An average or a comparison of two series needs the expired values, which retention has to delete. Records that expired before the
 rule's first evaluation are the same data as none.
 
 **Failed attempt** (a85bfa4e, undone). An alert whose syntax detected an absence stayed pending until its range had passed the expired times. When a condition became false, its last true

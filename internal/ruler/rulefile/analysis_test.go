@@ -81,6 +81,7 @@ func TestMonotonicity(t *testing.T) {
 	for expected, texts := range map[Direction][]string{
 		1: {
 			`count_over_time(a[3d]) > 0`, `sum by (job) (changes(a[3d])) >= 5`, `max(max_over_time(a[3d])) > -3`, `last_over_time(a[3d])`,
+			`0 < count_over_time(a[3d])`, `changes(a[3d]) != 0`,
 			`sum(increase(a[3d])) > 0`, `count(count_over_time(a[3d]) > 2) > 1`, `resets(a[3d]) > 1 unless absent_over_time(b[5m])`,
 			`sum(rate({app="a"} |= "b" [3d])) > 2`, `(sum(count_over_time(a[3d])) or vector(0)) > 2`,
 		},
@@ -90,6 +91,7 @@ func TestMonotonicity(t *testing.T) {
 			`(sum(increase(a[3d])) or vector(0)) == 0`,
 		},
 		0: {
+			`5 > count_over_time(a[3d])`, `max_over_time(a[3d]) != 0`, `count_over_time(a[3d]) != 1`,
 			`a > 0`, `absent(a)`, `count_over_time(a[3d]) < 5`, `count_over_time(a[3d]) == 5`, `count_over_time(a[3d]) > bool 0`,
 			`increase(a[3d]) > 5`, `avg_over_time(a[3d]) > 0`, `sum_over_time(a[3d]) > 0`, `sum(max_over_time(a[3d])) > 0`,
 			`min(count_over_time(a[3d])) > 1`, `topk(1, count_over_time(a[3d]))`, `count_over_time(a[3d] offset 1h) > 0`,
@@ -107,7 +109,9 @@ func TestMonotonicity(t *testing.T) {
 		}
 	}
 	rule := parseTestRule(t, `count_over_time(a[3d]) > 0`)
-	for template, expected := range map[string]Direction{"value": 1, "{{ $labels.job }}": 1, "{{ if gt $value 5.0 }}page{{ end }}": 0} {
+	for template, expected := range map[string]Direction{
+		"value": 1, `{{ or $labels.query "unknown" }} values`: 1, "{{ if gt $value 5.0 }}page{{ end }}": 0, "{{.Value}}": 0, `{{query "a"}}`: 0,
+	} {
 		if rule.Labels = map[string]string{"severity": template}; FindMonotonicity(rule, testParser) != expected {
 			t.Errorf("label template=%s does not give monotonicity=%d", template, expected)
 		}

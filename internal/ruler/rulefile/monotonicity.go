@@ -1,6 +1,7 @@
 package rulefile
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 
@@ -26,8 +27,14 @@ var (
 		"rate": rateFunction, "increase": rateFunction, "max_over_time": {keepsValue: true, keepsPositive: true},
 	}
 
+	reversedOperators = map[parser.ItemType]parser.ItemType{
+		parser.GTR: parser.LSS, parser.GTE: parser.LTE, parser.LSS: parser.GTR, parser.LTE: parser.GTE,
+	}
+	// zeroTestOperators has the equivalent comparisons of a non-negative value with zero.
+	zeroTestOperators = map[parser.ItemType]parser.ItemType{parser.EQLC: parser.LTE, parser.NEQ: parser.GTR}
+
 	// variableLabelPattern matches a template whose text can depend on more than the labels of its series.
-	variableLabelPattern = regexp.MustCompile(`(?is)\{\{.*(value|query|now)`)
+	variableLabelPattern = regexp.MustCompile(`(?s)\{.*(\$value|\.Value|[{(|=\s](query|now))\b`)
 )
 
 // FindMonotonicity returns 1 if further records can only add alerts to the alerting rule, -1 if they can only remove
@@ -122,11 +129,14 @@ func (a monotonicityAnalysis) findDirection(expression parser.Expr) Direction {
 }
 
 func (a monotonicityAnalysis) findComparisonDirection(comparison *parser.BinaryExpr) Direction {
-	limit, isLiteral := removeParentheses(comparison.RHS).(*parser.NumberLiteral)
+	operand, constant, operator := removeParentheses(comparison.LHS), removeParentheses(comparison.RHS), comparison.Op
+	if _, isReversed := operand.(*parser.NumberLiteral); isReversed {
+		operand, constant, operator = constant, operand, cmp.Or(reversedOperators[operator], operator)
+	}
+	limit, isLiteral := constant.(*parser.NumberLiteral)
 	if !isLiteral || !comparison.Op.IsComparisonOperator() || comparison.ReturnBool {
 		return 0
 	}
-	operand, operator := removeParentheses(comparison.LHS), comparison.Op
 	if call, isCall := operand.(*parser.Call); a.getRangeFunctionName(operand) == "absent_over_time" || isCall && call.Func.Name == "absent" {
 		return a.findDirection(operand) // Its value is constant.
 	}
@@ -135,8 +145,8 @@ func (a monotonicityAnalysis) findComparisonDirection(comparison *parser.BinaryE
 		operand = total
 	}
 	function := a.describeValues(operand)
-	if operator == parser.EQLC && limit.Val == 0 && function.isNonNegative {
-		operator = parser.LTE
+	if limit.Val == 0 && function.isNonNegative {
+		operator = cmp.Or(zeroTestOperators[operator], operator)
 	}
 	isSignTest := limit.Val == 0 && (operator == parser.GTR || operator == parser.LTE)
 	switch {
