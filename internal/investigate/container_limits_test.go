@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -292,6 +293,35 @@ func TestOneFullPodIsFoundAtAnyPhaseOfSlowScrapes(t *testing.T) {
 					t.Errorf("pod_count=%d phase=%g later_use=%g: summary=%q, expected cause_count=%d",
 						podCount, phase, laterUse, result.Summary, expectedCauseCount)
 				}
+			}
+		}
+	}
+}
+
+func TestOnePodAtItsCPULimitIsFound(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		hostCount int
+		oldLimit  float64 // Of the pods that end at -400 s, if not 0.
+	}{"among those of one exporter": {1, 0}, "after a rollout has lowered the limit": {12, 2}} {
+		for laterRate, expectedCauseCount := range map[float64]int{0.49: 1, 0.3: 0} {
+			data := newTelemetry()
+			for pod := range selectValue(testCase.oldLimit == 0, 6, 12) {
+				start, end, limit := selectValue(testCase.oldLimit == 0, -3600.0, -400), 0.0, 0.5
+				if pod >= 6 {
+					start, end, limit = -3600, -400, testCase.oldLimit
+				}
+				instance := testInstance{service: "payments", index: pod % testCase.hostCount, resource: blocktest.Row{"attr.pod": fmt.Sprint(pod)}}
+				for total, seconds := 0.0, start; seconds < end; seconds += 15 {
+					total += 15 * limit * selectValue(pod == 0 && seconds > -400, 2*laterRate, 0.5)
+					data.addRow(model.Metrics, instance, seconds, blocktest.Row{
+						"name": "container_cpu_usage_seconds_total", "kind": block.Sum, "temporality": block.Cumulative, "monotonic": true, "value": total,
+					})
+					data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "kube_pod_container_resource_limits", "attr.resource": "cpu", "value": limit})
+				}
+			}
+			if result := data.analyzeAt(t, 0, Request{}); len(result.Causes) != expectedCauseCount {
+				t.Errorf("%s, later_rate=%g: summary=%q, expected cause_count=%d", name, laterRate, result.Summary, expectedCauseCount)
 			}
 		}
 	}

@@ -359,6 +359,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A backlog was its own baseline, and a late consumer was unavailable](investigation-old-backlog.md)
 - [One restart, 42 minutes ago, was a cause](investigation-old-single-restart.md)
 - [One of many hosts that fail alike is named as the dependency](investigation-one-of-many-url-hosts.md)
+- [One pod at its CPU limit was missed](investigation-one-pod-at-cpu-limit.md)
 - [Harm to one operation vanished after an hour](investigation-onset-over-an-hour-ago.md)
 - [Fewer health checks, or more slow requests of one kind, were a cause](investigation-operation-mix.md)
 - [A panic when a database host was alone in its zone](investigation-panic-database-exporter.md)

@@ -201,6 +201,8 @@ func (m MetricQuery) ComputeLevel(rows []query.Row) (level, weight float64) {
 	rowsByProcess, groupCount := map[string][]query.Row{}, 1
 	if _, isGauge := gaugeOperations[m.Symptom.Measure]; isGauge {
 		groupCount = len(listGaugeGroups(m.Symptom))
+	} else if m.Symptom.Kind == detect.Saturation {
+		groupCount = streamGroupCount // As for a gauge, each series of a resource is an instance.
 	}
 	for _, row := range rows {
 		process := fmt.Sprintf("%q", row.Group[:groupCount])

@@ -212,8 +212,10 @@ func PairLimits(timeline *changepoint.Timeline, series []summary.Metric, cells I
 			if hasChanged = hasChanged || ownerLimits == nil; ownerLimits == nil && isByOwner {
 				ownerLimits = make([]summary.MetricCell, len(timeline.Cells))
 			}
-			if ownerLimits != nil && getOwner(use).Key != "" {
-				owners = append(owners, limitOwner{getOwner(use), &series[use.MetricIndex], part.Container.Value, cells[use], ownerLimits, pair.scale})
+			if ownerLimits != nil && containerLimits != nil && getOwner(use).Key != "" {
+				owners = append(owners, limitOwner{
+					getOwner(use), &series[use.MetricIndex], part.Container.Value, cells[use], ownerLimits, containerLimits, pair.scale,
+				})
 			}
 			scaled := scaleUse(cells[use], ownerLimits, containerLimits)
 			if series[use.MetricIndex].Instrument == semconv.Gauge && !slices.Equal(scaled, cells[use]) {
@@ -259,11 +261,11 @@ func PairLimits(timeline *changepoint.Timeline, series []summary.Metric, cells I
 
 // limitOwner is the use and the limit of one container of a pod or host.
 type limitOwner struct {
-	label        summary.Label
-	metric       *summary.Metric
-	container    string
-	uses, limits []summary.MetricCell
-	scale        float64 // See limitPair.
+	label                         summary.Label
+	metric                        *summary.Metric
+	container                     string
+	uses, limits, containerLimits []summary.MetricCell
+	scale                         float64 // See limitPair.
 }
 
 // LimitOwners has the values that PairLimits has scaled.
@@ -276,7 +278,7 @@ func (owners LimitOwners) SetFullestInstance(symptom *detect.Symptom) {
 	}
 	var fullest summary.Label
 	var fullestLimit float64
-	limits, maxShare, cells := map[float64]bool{}, 0.0, symptom.Cells
+	isScaled, maxShare, cells := false, 0.0, symptom.Cells
 	for _, owner := range owners {
 		if owner.metric.Name != symptom.Name || slices.ContainsFunc(symptom.Labels, func(label detect.Label) bool {
 			return label.Value != owner.container && !slices.Contains(owner.metric.Labels, summary.Label{Key: label.Key, Value: label.Value})
@@ -287,7 +289,8 @@ func (owners LimitOwners) SetFullestInstance(symptom *detect.Symptom) {
 		var shareSum float64 // Over the cells, so that a pod that was briefly full does not win.
 		for cell := cells.First; cell < cells.End; cell++ {
 			if use, limit := &owner.uses[cell], owner.scale*owner.limits[cell].GetMax(); use.Count > 0 {
-				if limits[limit] = true; limit > 0 && use.GetMax() >= contendedShare*limit {
+				isScaled = isScaled || owner.limits[cell].GetMax() != owner.containerLimits[cell].GetMax()
+				if limit > 0 && use.GetMax() >= contendedShare*limit {
 					shareSum, lastLimit = shareSum+use.GetMax()/limit, limit
 				}
 			}
@@ -296,7 +299,7 @@ func (owners LimitOwners) SetFullestInstance(symptom *detect.Symptom) {
 			fullest, fullestLimit, maxShare = owner.label, lastLimit, shareSum
 		}
 	}
-	if len(limits) > 1 && fullestLimit > 0 {
+	if isScaled && fullestLimit > 0 {
 		symptom.FullestInstance, symptom.Limit = fullest, fullestLimit
 	}
 }

@@ -60,11 +60,11 @@ func iterateLimits(timeline *changepoint.Timeline, cells []summary.MetricCell) i
 
 // buildLimits returns the greatest limit that f states in each cell; see iterateLimits. The Weight is 0 where there is
 // none, as a limit that is not positive also means. Unless PairLimits separates its instances, which report at different
-// times, a cell has the greatest limit of the minute up to it.
-func (d *detector) buildLimits(f *family, scale float64) changepoint.Series {
+// times, a cell has the greatest limit of the minute up to it. So it does for busiestInstance, whose use is of that minute.
+func (d *detector) buildLimits(f *family, scale float64, selection instanceSelection) changepoint.Series {
 	limits := d.buildSeries(func(int) (sum, weight float64) { return 0, 0 })
 	maxima := d.buildMaxima(f)
-	if !isOfContainer(f) {
+	if !isOfContainer(f) || selection == busiestInstance {
 		maxima, _ = d.buildRecentExtremes(f, false)
 	}
 	for cell, source := range iterateLimits(d.timeline, f.cells) {

@@ -64,7 +64,7 @@ func (d *detector) measureLoad(f *family, selection instanceSelection) load {
 		result.limit = d.getLimit(f)
 	}
 	if stated, scale := d.findLimitFamily(f); stated != nil && result.limit > 0 && f.Measure == semconv.MeasureUsage {
-		limits := d.buildLimits(stated, scale)
+		limits := d.buildLimits(stated, scale, selection)
 		firstCell := slices.IndexFunc(limits, func(limit changepoint.Sample) bool { return limit.Weight > 0 })
 		result.shares = d.buildSeries(func(cell int) (sum, weight float64) {
 			// Without a limit, the use counts against the last one. Before the first, it cannot have been exhausted.
@@ -105,7 +105,7 @@ func (d *detector) findLimit(f *family) (limit float64) {
 		for lastCell > 0 && f.cells[lastCell].Count == 0 {
 			lastCell--
 		}
-		return d.buildLimits(stated, scale)[lastCell].Sum
+		return d.buildLimits(stated, scale, extremePoint)[lastCell].Sum
 	}
 	for _, other := range d.families {
 		switch scale := getRelativeScale(f, other); {
