@@ -23,12 +23,12 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. Open bugs break P63 and 
 1. Losses beside old disks, reverted VMs, and lost nodes that run on after a recovery.
 2. `accepted_loss_returns_after_resend` doubles rows. The exact fix, a rewrite of the returned part, was not tried.
 3. A leak after `complete`: `deleted_rule_keeps_unmatched_copy`.
-4. False `no_anomaly`: a release that stops calling a rare service, a gauge such as `max_rps`, and a first limit.
+4. False `no_anomaly`: a release that stops calling a rare service.
 5. `running_pod_without_records_is_unnoticed`, whose fix made healthy services lag and was undone, and the rest of `rules_ignore_expiry`.
 6. Fleet-wide investigations miss small incidents, and healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
 7. Investigations recover slowly after the return of a zone under load.
 
-These have no attempt in code yet: the four `investigation_` bugs `drained_node`, `first_limit`, `figure_of_larger_pod` and `late_onset`, `shortest_retention_cuts_baseline`, `incomplete_samples_stay_low`,
+These have no attempt in code yet: `incomplete_samples_stay_low`,
 `refusals_hold_only_five_minutes`, `lost_backfill_reads_estimated` and `zone_swap_stalls_majority`.
 
 ## Independent testing
@@ -42,7 +42,7 @@ The check against all 174 promises found 24 to hold and 4 broken by one bug, whi
 
 Leads that nobody has reproduced or listed:
 
-- A rise of a gauge `failed_requests_per_second` gives a fleet-wide `no_anomaly`. Staggered scrapes may also mislead the detectors of pools, disks and backlogs.
+- Of 299 random workloads with a full container, one gave `no_anomaly` in each of two runs. Both had one pod at its CPU limit after a rollout.
 - A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
 - The status said safe about 0.5 s after a voter was added, before a double fault.
 - A merge that divides an origin's rows, and the loss of one output, may double the resend of logs with times in milliseconds.
