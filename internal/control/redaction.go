@@ -50,11 +50,13 @@ func (c *catalogAccess) ReadRedaction(ctx context.Context, tenant string) (*cata
 // CheckRedactionRules returns CodeUnavailable while the catalog can acknowledge a rule that State lacks, because this
 // node has not registered or has no lease. A removed node gets no further state, and must still store its audit.
 func (c *membership) CheckRedactionRules() error {
+	if c.state.GetRetirementReason(c.Self().ID) == catalog.Removed { // After a restart, it never registers.
+		return nil
+	}
 	if err := c.CheckRegistration(); err != nil {
 		return err
 	}
-	if lease := c.lease.Load(); lease.isValid() && c.state.GetIndex() >= lease.firstIndex ||
-		c.state.GetRetirementReason(c.Self().ID) == catalog.Removed {
+	if lease := c.lease.Load(); lease.isValid() && c.state.GetIndex() >= lease.firstIndex {
 		return nil
 	}
 	return model.Errorf(model.CodeUnavailable, "this node cannot confirm its redaction rules with the catalog")
