@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** A cluster that [awaits a restore](../restore-gate.md) keeps its audit records in its spool, so it writes no object or backup. The error that asks for
 `--cluster-id` lists each backup's restore point and size.
 
+**Cost.** While a cluster awaits a restore, its audit records are only in the nodes' spools.
+
 **Test.** `TestChoiceOfBackupsNamesTheirTimesAndSizes`.

@@ -11,4 +11,6 @@ A mode that refuses is the same as sending to the nodes directly, which gives th
 
 **What is done.** [The manual](../../docs/agent.md) states it, rejected batches stay as `.rejected` files, and the stream's sequence numbers and watermark keep coverage from passing undelivered batches.
 
+**Cost.** None: no fix was made.
+
 **Test.** None: a test could only show that the spool is on one disk.

@@ -12,4 +12,6 @@ Status: fixed
 one batch would lose all later ones. Its watermark now stays until a new session. The limit had also been the only end of a false gap from an outdated file, so
 a gap between the file and the first new batch of a run ends after 15 minutes, and a file that cannot be updated is deleted.
 
+**Cost.** A stream's watermark stays behind a batch that its application has given up, until a new session. The sequence file has new members, such as `early_ends`.
+
 **Test.** `TestWatermarkWaitsForAMissingBatchBehindAnyNumberOfLaterOnes`, `TestOutdatedSequenceFileOnlyDelaysTheWatermark`, `TestSequenceSetHasTheLongestPrefix`.

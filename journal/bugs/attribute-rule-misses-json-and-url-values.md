@@ -11,4 +11,6 @@ ingest.
 
 **Fix.** One tolerant scanner serves all keys. Ten rules now take 4 to 5 times the CPU, in one run.
 
+**Cost.** The CPU time stated above. More values are masked than in 0.5.0.
+
 **Test.** `TestAttributeRuleFindsValuesInAnyEncoding`, `TestJSONLosesTheSelectedValuesAndKeepsAllOtherBytes`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It sends as soon as a batch is full. While the cluster stores records, a request waits up to a second for space in the queue.
 
+**Cost.** A request can wait up to a second while the queue is full.
+
 **Test.** `TestBurstOnAHealthyClusterLosesNoRecord`.

@@ -11,4 +11,6 @@ incomplete line would spoil the next record.
 
 **Fix.** Each line has a checksum, and damaged ones are stored as an `omitted` count. A failed write is repeated at the same offset.
 
+**Cost.** Each line of the spool has the new member `crc32`. A damaged record is counted, not recovered.
+
 **Test.** `TestDamagedSpoolAltersNoRecordAndStatesTheLoss`, `TestRecordsAreSpooledOnceTheDiskWorksAgain`, `TestNoFlippedBitAltersCheckedJSON`.

@@ -13,5 +13,7 @@ rules but no records for empty, and wrote no backup at all.
 **Fix.** The command accepts only the backup of a restore point. It waits up to 3 minutes for uploads, and fails at once below cluster version 5. The status
 has `no_restore_point`. Rule files and redaction rules count as contents.
 
+**Cost.** `admin backup` can wait 3 minutes, and fails where it wrote a partial backup, as below cluster version 5.
+
 **Test.** `TestBackupOnRequestFailsBeforeTheUpgradeIsFinal`, `TestBackupOnRequestWaitsForTheUploadOfOldParts` and
 `TestAwaitedRestoreAndMissingRestorePointAreProblems`.

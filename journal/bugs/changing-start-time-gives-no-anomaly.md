@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** The data is ambiguous: by OTLP each point follows a reset, but such senders often keep counting. Without spans of requests, the result is now `inconclusive` and names the metric.
 In a fleet in which under a tenth of the services have such metrics, as short-lived jobs do, it is only a gap.
 
+**Cost.** A healthy service with such metrics and no spans of requests is `inconclusive` too.
+
 **Test.** `TestAnalyzeNamesACounterWhoseStartTimeChangesWithEachExport`.

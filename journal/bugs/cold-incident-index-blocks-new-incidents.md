@@ -16,4 +16,6 @@ the others do not suffice.
 **Limit.** An index that is already cold, as after a restore, an upgrade or an eviction, is refreshed only after its next read. If its
 object is lost before that, the 503 stays until it expires.
 
+**Cost.** An idle tenant's index and active incidents are stored again after each quarter of `tiers.warm`. That record has the new field `ChangedAt`.
+
 **Test.** `TestNewIncidentsAndGroupsNeedNoColdRecord` and `TestIndexIsRefreshedUntilItsIncidentsExpire`.

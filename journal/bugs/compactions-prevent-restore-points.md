@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** A compaction leaves an overdue or urgent point in place, and a replacement inherits the time at which the first point was due. Such a compaction
 does not merge parts across the point.
 
+**Cost.** A compaction beside an overdue restore point leaves the parts on its two sides unmerged.
+
 **Test.** `TestRepeatedCompactionsDoNotReplaceAnOverduePoint`.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** Only the IDs of a document and of its reports are exempt. Prose is also searched with its escapes, floats and base64 decoded. See [masking by
 structure](../masking-by-structure.md).
 
+**Cost.** Prose is also decoded and searched in its other spellings; not measured. A trigger's `id` can now be masked.
+
 **Test.** `TestProseLosesEachSpellingThatTheStoreWrites`, `TestDocumentsLoseTheValuesAndKeepTheirStructure`.

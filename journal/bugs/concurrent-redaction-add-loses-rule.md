@@ -12,4 +12,6 @@ Status: fixed
 The revision is a URL parameter, because programs that send back an old response would otherwise get 409. Before `finalize-upgrade`, the
 receiving node compares it, which leaves a race of one commit.
 
+**Cost.** The API has the parameter `expected_revision`, and the catalog command a field of cluster version 6. A conflict makes the client read and write again.
+
 **Test.** `TestOneOfConcurrentChangesOfARevisionSucceeds`, `TestSimultaneousCommandsKeepEveryRule`.

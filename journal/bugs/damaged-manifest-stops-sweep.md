@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** A manifest file is reserved after the objects that it lists, so the sweep deletes the unlisted objects with higher IDs. It succeeds if the others are
 exactly as many as the catalog says that the file lists. Otherwise it keeps them, and its error names the file.
 
+**Cost.** None known; not measured.
+
 **Test.** `TestDamagedManifestFileStopsNoSweepOfLaterObjects`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** The response has the responder's uptime, and the caller stops only if it is still younger. Otherwise the next verification decides.
 
+**Cost.** The response has a new field. After a slow request, the copy can run until the next verification.
+
 **Test.** `TestDelayedVerificationDoesNotStopTheEarlierProcess`.

@@ -12,4 +12,6 @@ still fired.
 **Fix.** It evaluates the other groups' rules whose labels and selectors permit the series, and omits only the markers of the series that
 they return.
 
+**Cost.** Ending a rule evaluates each rule of another group that can record its series.
+
 **Test.** `TestEveryTransitionIsDeliveredThroughEditsAndFailures`.

@@ -11,4 +11,6 @@ An independent model tester showed that an annotation keeps a part too. Only lab
 
 **Attempts.** Masking such labels [destroyed unrelated ones](erasure-masks-unrelated-recorded-labels.md). Reporting them all would make every erasure `incomplete` after any change of a rule.
 
+**Cost.** None: no attempt was kept.
+
 **Test.** `TestShortNumberOfADeletedRuleIsReported`, an expected failure.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It waits for `health.writable`, and prints the URL and the critical problems after 2 s.
 
+**Cost.** `dev` waits without a timeout while its cluster refuses writes.
+
 **Test.** `TestDevClusterIsNotDescribedWhileItRefusesWrites`.

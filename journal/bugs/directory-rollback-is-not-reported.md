@@ -12,4 +12,6 @@ Status: fixed
 lost, and the status has `backup_failing` until the copy is deleted. A backup of nodes that `admin recover` gave up does not count, since that states its own gaps.
 Until the first backup after the start, and without a bucket, nothing can tell.
 
+**Cost.** A catalog command of cluster version 6. The whole time since the restore point is `lost`, and `backup_failing` stays until an operator deletes the copy.
+
 **Test.** `TestRollbackIsStatedUntilTheCopyIsDeleted`.

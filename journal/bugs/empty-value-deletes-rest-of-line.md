@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** The scanner tracks the open quotations of a line. A plain parity was rejected, because `5"` and `it's` break it.
 
+**Cost.** None known; not measured.
+
 **Test.** `TestFieldAtTheEndOfAQuotationKeepsTheRestOfItsLine`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** `Records.SeriesRows` omits the rows that are no points.
 
+**Cost.** A row with only an exemplar or metadata is no activity of its origin.
+
 **Test.** `TestSeriesRowsOmitExemplarsWithoutASample`.

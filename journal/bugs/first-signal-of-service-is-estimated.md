@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It is covered up to the lateness bound, on the clock that stands still during the store's own faults.
 
+**Cost.** A read of a signal that no origin has yet is covered up to 2 minutes later.
+
 **Test.** `TestFirstRecordsOfASignalCanBeLate`.

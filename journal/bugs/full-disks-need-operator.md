@@ -19,5 +19,7 @@ The file was not kept.
 
 While no majority can write, an acknowledgement cannot be durable, so 503 is the only right answer.
 
+**Cost.** None: the ballast file was not kept.
+
 **Test.** `TestAllDisksFullIsReportedOnEveryInterface` shows that every interface names the disk. `TestGroupCommitsWhileMostDisksStayFull` is expected to fail, and
 shows that the group resumes once one disk has space.

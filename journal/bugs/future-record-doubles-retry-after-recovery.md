@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** That bound applies to the oldest valid record of the batch.
 
+**Cost.** After a recovery, such a batch needs a lookup in the batch index.
+
 **Test.** `TestResendsStoreEachRecordOnce`.

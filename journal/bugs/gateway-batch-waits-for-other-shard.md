@@ -13,4 +13,6 @@ Status: fixed
 The second delivery also forgot the attempts of the first, so a 429 could follow a stored batch. It is now a 503. And `X-Source-Id` could name a shared
 source, which now gets 400; a host of such a name names no source.
 
+**Cost.** The one slow request stated above. Some refusals are 503 instead of 429, and an `X-Source-Id` that starts with `@shared-` gets 400.
+
 **Test.** `TestUnavailableShardDelaysOnlyItsOwnSource`, `TestRateLimitAfterAnUnknownOutcomeIsUnavailable`, `TestSenderCannotNameASharedSource`.

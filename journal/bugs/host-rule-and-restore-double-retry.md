@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** The former shard counts apply to every shared route.
 
+**Cost.** After a restore with another shard count, a batch can be looked up under more routes.
+
 **Test.** `TestRetryIsLookedUpWhereAFormerRuleSpreadItBeforeARestore`.

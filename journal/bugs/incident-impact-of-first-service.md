@@ -11,4 +11,6 @@ Found by an independent model tester.
 **Fix.** Findings on one cause unite their impacts by service, the largest first. An incident that nobody has edited takes the title of the
 larger impact.
 
+**Cost.** Stored findings have the new field `Impacts`, which a node of 0.5.0 drops. A merge can change the title of an unedited incident.
+
 **Test.** `TestMergedIncidentHasAllImpactsAndTheTitleOfTheLargest`.

@@ -18,5 +18,7 @@ tracks 20,000 instances, and above that the firing ones of a notification replac
 repetition. An instance above the 20,000 that is in no later notification is unknown until its repetition. The record of an incident with
 20,000 instances has up to 0.8 MB.
 
+**Cost.** The larger record and the delayed firing under Limit. An alert's stored state has new fields, which a node of 0.5.0 drops.
+
 **Test.** `TestStatusFollowsTheLatestEpisode` and `TestIncidentIsOpenUntilItsLastInstanceResolves`. `TestAlertsJoinTheRightIncident` keeps
 its overtaken notification.

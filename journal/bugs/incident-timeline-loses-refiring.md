@@ -10,4 +10,6 @@ Found by an independent model tester.
 
 **Fix.** Each episode is an element of `state.Alerts`. See [incident episodes](../incident-episodes.md).
 
+**Cost.** An incident stores up to 500 earlier episodes. In the API, `alerts[].starts_at` is the start of the latest, and `earlier_alerts` has the others.
+
 **Test.** `TestTimelineHasEachEpisodeOnceAfterAReplayAndARollback`.

@@ -15,4 +15,6 @@ and a series that should be absent cannot be removed. That needs a revision in e
 **Experiment.** A row one nanosecond after the sample can be that revision. PromQL then read a correction from 90 to 40, and a marker removed a sample. But native aggregates read both rows,
 and gave a sum of 130 and a count of 2, so each correction would make them wrong. The recomputation and its state were therefore not built. Native reads and exports would first have to hide a replaced row.
 
+**Cost.** The recomputation of such samples adds queries before an alert resolves; not measured.
+
 **Test.** `TestIncompleteRecordedSamplesResolveNoAlert` has the expected failure.

@@ -13,4 +13,6 @@ healthy topic.
 of one host, are still pooled. In a large tenant, the producers were searched for only the first 16 messages, which could lack a topic, so each operation
 now has a probe.
 
+**Cost.** The delays are scanned again for each operation and host, and a large tenant searches for the producers of up to 32 messages instead of 16.
+
 **Test.** `TestTheBacklogOfOneTopicIsFound` and `TestTheProducerOfARareTopicIsFoundInALargeTenant`.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** An error counter shares the discount for demand with error logs, and a share is compared by route as a mean duration is. That is one more query
 for each such symptom.
 
+**Cost.** One more query for each symptom in a share of a metric with routes.
+
 **Test.** `TestAnErrorCounterIsComparedWithItsDemand`, `TestAShareInMetricsIsComparedByRoute`.

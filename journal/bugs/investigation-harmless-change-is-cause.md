@@ -14,5 +14,7 @@ loss of successes, an operation still explains its share if it succeeds about as
 
 An operation that displaces the others has [its own entry](investigation-displacing-route.md).
 
+**Cost.** A real loss of requests beside a background log of a tenth of their rate is `inconclusive`.
+
 **Test.** `TestLogsThatKeepTheirRateCastDoubtOnLostSpans`, `TestAnOperationThatKeepsItsShareOfBadOutcomesIsANewMix`,
 `TestSampledSpansShowTheMixOfAMetricWithoutRoutes`.

@@ -13,4 +13,6 @@ rate proved a change of sampling.
 both, 2 of 72 harmless new routes became a cause. Logs that keep their rate give `inconclusive`. Counting them only from half the request rate
 [made sampling a cause](investigation-harmless-change-is-cause.md).
 
+**Cost.** A harmless change of sampling beside logs that keep their rate is `inconclusive`, where it was `no_anomaly`.
+
 **Test.** `TestAHarmlessHypothesisMustPredictTheUsualRequests`, `TestLogsThatKeepTheirRateCastDoubtOnLostSpans`.

@@ -12,4 +12,6 @@ Status: fixed
 host is compared with the worst host that served for a quarter of the baseline, so one that is only as slow as such a host passes the check. A partial fall of
 replicas without a desired number is a gap that permits `no_anomaly` while requests are served.
 
+**Cost.** The check passes a new host that is as slow as the worst earlier one, and an unplanned partial loss of replicas while requests are served.
+
 **Test.** `TestMoreRequestsOfASlowOperationAreHealthy`, `TestAReplacedHostOfASlowOperationIsHealthy`, `TestFewerReplicasBesideHealthyRequestsAreADoubt`.

@@ -11,4 +11,6 @@ evidence to less than a large scope needs.
 
 **Fix.** Such a service gets its details, and a loss in doubt takes its evidence from the last 3 hours. That is one more read for each such service.
 
+**Cost.** The details of each such service, and one read of its last 3 hours.
+
 **Test.** `TestALargeFleetFindsALossAgainstAShortBaseline`.

@@ -13,5 +13,7 @@ its lagging series go on as usual. Error logs take their demand from counters or
 no bound for late series, so the covered time is used. The rollups sum the hosts of a metric, so late hosts in metrics remain unguarded, and so does a
 surge with late spans and no other measure of demand.
 
+**Cost.** A real fault that late hosts or series can account for is found only once their records arrive.
+
 **Test.** `TestTheHostsThatHaveDeliveredAreComparedWithThemselves`, `TestALateSeriesOfACounterIsNoCause`,
 `TestErrorLogsAreComparedWithADemandThatIsNotLate`.

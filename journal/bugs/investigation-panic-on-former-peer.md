@@ -13,4 +13,6 @@ timeline, which have fewer peers. A position that stayed in range named another 
 **Fix.** The graph refers to the peer of the screen itself. A search for other stored positions found one: the weak symptoms that `gaps` can state
 were pointers into a slice that `SelectSymptoms` compacts afterwards, so the gap could describe another symptom. They are now copies.
 
+**Cost.** None known; not measured.
+
 **Test.** `TestAnalyzeFindsTheCauseInRandomTopologiesAndHistories`, which panicked before the fix. The weak symptoms have no test of their own.

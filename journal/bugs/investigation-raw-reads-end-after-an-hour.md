@@ -12,4 +12,6 @@ Status: fixed
 of each cell. Declines are probed at growing ages, and queue delay in each hour of the window. Hours beyond 256 for all consumers are an omission. A
 healthy request with a `symptom`, or in a small tenant with declines, searches twice. With `service`, these reads still end at 26 hours instead of 8 days.
 
+**Cost.** Such a request without a cause searches twice, the second time over 26 hours of rows; not measured.
+
 **Test.** `TestOldDeclinesAreFound`, `TestTheHistoryOfABusySourceIsSampledInEachCell`, `TestABacklogEarlyInALongWindowIsFound`.

@@ -16,4 +16,6 @@ the figures, not a cause.
 Requests that stop again are the same data as a worker that pauses. That is a gap, and `inconclusive` only for the `service` of the request, since a fleet always
 has such a worker. A given window is still compared with the worst 5% of its baseline.
 
+**Cost.** The check measures more series; not measured. A request about a worker that only pauses is `inconclusive`.
+
 **Test.** `TestARecurringOutageInAnyFormIsNotHealthy`, `TestTargetsThatHaveLongBeenDownAreNotHealthy`, `TestARecurringStopIsADoubt`.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** They are now compared with any baseline, so the canary is the cause. A release that has run for most of the baseline is not ruled out, and `gaps`
 says why. A host that has always failed more than the others is therefore also a cause under a given baseline, as it was without one.
 
+**Cost.** Under a given baseline, a host that has always failed more than the others is now a cause.
+
 **Test.** `TestAReleaseInsideTheBaselineIsNotRuledOut`.

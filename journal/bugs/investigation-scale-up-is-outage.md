@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** Only the ready replicas of a kind of workload are divided by the desired ones of that kind. Targets that are still starting count only after 5
 minutes, unless fewer are available than before.
 
+**Cost.** New targets that never become available count only after 5 minutes.
+
 **Test.** `TestAScaleUpIsNoOutage`.

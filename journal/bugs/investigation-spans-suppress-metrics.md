@@ -12,4 +12,6 @@ Status: fixed
 window took late spans for untraced requests, and blamed a harmless release. Keeping tail quantiles beside sampled spans changed 3 of 28 recorded controls,
 so those stay replaced.
 
+**Cost.** The metrics of latency and throughput of a partly traced service are searched too; not measured.
+
 **Test.** `TestAFewSpansDoNotReplaceTheMetricsOfRequests`.

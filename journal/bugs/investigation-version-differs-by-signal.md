@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** A rollout must follow a version that shares a signal with it, and the versions of spans are no control group for one that no request has.
 
+**Cost.** A version is no rollout unless an earlier one shares a signal with it.
+
 **Test.** `TestAVersionIsComparedWithThoseOfItsSignal`.

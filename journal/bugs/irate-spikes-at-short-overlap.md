@@ -12,4 +12,6 @@ Prometheus gives the same for these samples.
 **Fix.** Not attempted in code. Times and values are those of an ordinary restart; only the start time shows the overlap. No query reads the start times of cumulative OTLP points. Separating streams by them
 would also give a rolling release the differing label for the whole range of a query.
 
+**Cost.** None: no fix was made.
+
 **Test.** `TestInstantRateOfOverlappingProcesses`, expected to fail.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** A session that has outlasted all later ones, in its deliveries and in its watermark, is open. Ordering by record times was rejected, because a successor can resend older records.
 
+**Cost.** Windows wait for a session that is open again. The declarations that nodes exchange have one more flag.
+
 **Test.** `TestLateBatchOfAFormerSessionHidesNoStall`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** In a LogQL rule, a text that is a metric query of LogQL runs as that. Any other still runs as PromQL.
 
+**Cost.** In a log rule's template, a text that is valid in both languages now runs as LogQL.
+
 **Test.** `TestLateDataResolvesNoAlert`.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** From cluster version 6, the values before the first error are extracted, and `by` keeps its labels. Letting the JSON library continue past the error gave a nested key the wrong name,
 and other results under a projection.
 
+**Cost.** From cluster version 6, such queries return more lines and series than in 0.5.0.
+
 **Test.** `testdata/sent_labels.txt`, `TestProjectionKeepsPipelineResults`.

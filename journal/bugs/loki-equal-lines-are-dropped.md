@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** A derived instance ID names no process. The retry of such a push with fewer than four different millisecond times is now stored again, like that of other streams.
 
+**Cost.** The retry of such a push, without an ID and with fewer than four different millisecond times, is stored twice.
+
 **Test.** `TestIsUnique`.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** `withCopiedKeys` makes a rule select the label and its copy, in both directions. An erasure then reports the sender's name as remaining, as
 it now does for `job` and `instance` of metrics.
 
+**Cost.** A rule masks both keys, and an erasure that matches the sender's name ends `incomplete`.
+
 **Test.** `TestCopyOfALokiLabelIsMaskedWithIt`.

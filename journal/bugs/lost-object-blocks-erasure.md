@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** Scans ask `RemoveLostParts` first, for parts and manifest files, and end `incomplete`. The wait for a damaged object says what to do.
 
+**Cost.** A scan first checks its parts for an accepted loss. An erasure that skips one ends `incomplete`.
+
 **Test.** `TestErasureEndsIncompleteOnceALostObjectIsAccepted`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** The scanner of fields reports each JSON number with the spelling of a quote at its depth, and the whole number becomes a string.
 
+**Cost.** A masked JSON number becomes a string, with its fraction.
+
 **Test.** `TestJSONLosesTheSelectedValuesAndKeepsAllOtherBytes`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It reads `outcome` too.
 
+**Cost.** The tool reads one more field of each span.
+
 **Test.** `TestPrintSpansShowsAShortSpanOnlyIfItHasFailed`.

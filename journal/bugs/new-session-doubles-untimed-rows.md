@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** Once the other rows identify the batch, those lines are not stored, and are reported as rejected if they can be missing.
 
+**Cost.** Lines without a time can be reported as rejected although they are stored, and are not stored if they are missing.
+
 **Test.** `TestResendsStoreEachRecordOnce`.

@@ -14,4 +14,6 @@ that the replica existed. Without a leader, nobody could replace the missing vot
 lacks, so such a replica does not wait, as in the first boot. A node that also restarts between `add-shards` and the creation of its
 replica still waits, which takes a second fault.
 
+**Cost.** None known; not measured.
+
 **Test.** `TestGroupThatIsNewerThanTheBootNeedsNoMissingVoter`.

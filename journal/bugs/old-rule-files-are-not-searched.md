@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** The last phase makes each replica of the catalog take a checkpoint and purge its log, and waits until the earlier backups are gone.
 
+**Cost.** From cluster version 6, each erasure adds a checkpoint on each replica of the catalog, and waits until the earlier backups are deleted.
+
 **Test.** `TestReplacedRuleFileLeavesTheLogAndTheBackupsOfTheCatalog`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** The rank of such a sum also has its rounding error. Snapshots of 0.5.0 keep the old order, so that native queries get no 410 for this.
 
+**Cost.** The rank of a sum from 2^63 on is longer, and the request between nodes has the new flag `RanksRoundedSums`.
+
 **Test.** `TestOrderByComparesLargeSumsExactly`.

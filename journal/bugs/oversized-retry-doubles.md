@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** They are searched for in chunks. The batch is a duplicate if all are stored, gets 413 if none is, and otherwise 409 with the count.
 
+**Cost.** Such a batch is decoded again in chunks and searched for. A partly stored one gets 409 instead of 413.
+
 **Test.** `TestOversizedBatchIsDividedOnlyIfNoRowIsStored`.

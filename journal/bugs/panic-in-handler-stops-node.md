@@ -13,5 +13,7 @@ A recovered panic left only a log line.
 their alerts, and the posting of notifications. The status has the warning `internal_error` for an hour, and
 `epochstore_admission_panics_total` counts. Panics that `net/http` recovers are not counted.
 
+**Cost.** A node keeps running after such a panic. While a tenant's stored rules panic, its groups are suspended.
+
 **Test.** `TestPanicOfHandlerFailsOnlyItsCall`, `TestPanicOverStoredRulesSuspendsTheirGroups`,
 `TestPanicOfNotificationLeavesItUndelivered`, `TestStatusCountsPanicsByNode`.

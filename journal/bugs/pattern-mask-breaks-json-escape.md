@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** Every range shrinks to whole escapes of the valid JSON strings that the scanner finds. Other backslashes, as in `CORP\nancy`, are text.
 
+**Cost.** A match that divides an escape leaves that escape unmasked.
+
 **Test.** `TestMatchOfAPatternDividesNoEscape`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It omits the closure of any stream that has a later batch in the spool. The start reads each pending file's stream for that. A first attempt decided before the probe that waits for the store, so the reproduction still failed; it now decides again afterwards.
 
+**Cost.** An agent's start reads the metadata of each pending file, and its memory has 8 more bytes for each.
+
 **Test.** `TestClosureOfAnApplicationStreamIsOmittedOnlyIfTheStreamHasContinued`, `TestClosureIsOmittedIfItsStreamContinuesWhileTheStoreDoesNotAnswer`.

@@ -11,4 +11,6 @@ Status: open
 **Fix.** None. Labels for only the concurrent times would cut a stream that continues. Separating all streams in every range breaks joins, and the equality with Prometheus
 across a changed attribute.
 
+**Cost.** None: no fix was made.
+
 **Test.** `TestSuccessionHasOneValueInEveryRange`, expected to fail.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** The Prometheus API accepts another unit than seconds only if it gives a time since 2010.
 
+**Cost.** The Prometheus API no longer accepts a time before 2010 in another unit than seconds.
+
 **Test.** `TestEndpoints`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** Each node reports the commit indexes of its replicas. Such a shard is readable only if its cut is flushed, or a reachable voter has it.
 
+**Cost.** Each node's health report has the commit index of each of its shard replicas. A voter that reports none, as one of 0.5.0, counts as having the entries.
+
 **Test.** `TestShardWithoutAQuorumIsReadableOnlyWithItsSealedEntries`.

@@ -17,4 +17,6 @@ tried. Adding the previous samples in the API instead would make a read differ f
 **Limit.** A query that names a snapshot has no warning, since that depends on the present. Nor has a selector in a subquery, or a group
 that is more than `max_wait` and a minute behind.
 
+**Cost.** While a group's schedule permits the gap, a query also counts each such selector under two lookbacks.
+
 **Test.** `checkPendingSeries` in `TestEvaluationWaitsForCoverage`.

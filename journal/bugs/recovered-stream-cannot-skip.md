@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** The time of the last delivery counts too. For 30 days, an unknown stream skips once it has lacked its first batch for 10 s. A new stream whose first batch is
 that late in those days stores it out of order.
 
+**Cost.** For 30 days after a recovery, a new stream whose first batch is over 10 s late is stored out of order.
+
 **Test.** `TestStreamSkipsItsLostSequencesLongAfterARecovery`.

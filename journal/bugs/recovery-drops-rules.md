@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** The command that restarts the catalog carries the backup's later redaction rules and its rule files, so no batch is accepted without them. A change that no backup has is only on the lost disks,
 so the command says to check the rules and erasures whenever the catalog restarts.
 
+**Cost.** The recovery command has the new field `LaterRules`. Below cluster version 6 it is absent, so the rules are still dropped.
+
 **Test.** `TestRecoveryTakesOnlyTheLaterRulesOfABackup`.

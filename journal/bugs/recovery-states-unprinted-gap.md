@@ -12,4 +12,6 @@ the shard's commit index, which a follower learns later than the catalog does, s
 **Fix.** The plan applies the tail of the catalog's log first. The catalog records the term of each shard's last report, and a log that ends in that term or a later one is known to match up to the cut.
 The last index alone would not do, because the tail can be a deposed leader's. The report is the union of both commands.
 
+**Cost.** The catalog records a term for each shard, and the plan fetches the tail of the catalog's log.
+
 **Test.** `TestRecoveryPreviewsTheGapThatItCommits`.

@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It skips only the `POST` routes of that scope. Each start of an agent now adds a record.
 
+**Cost.** One audit record for each fetch of the rules, also by an agent.
+
 **Test.** `TestEveryReadIsInTheSpoolBeforeItsResponse`.

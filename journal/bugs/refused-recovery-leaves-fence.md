@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** The writer of backups deletes a member's marker once it has outlasted 15 s with all members up, which cannot be after a recovery. That also covers a
 killed coordinator. It takes two backups, so the markers still apply for up to about a minute; the exit message names the remedy.
 
+**Cost.** None known; not measured.
+
 **Test.** `TestFenceOfARefusedRecoveryIsDeletedOnceAllMembersAreUp`.

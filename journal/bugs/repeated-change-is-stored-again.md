@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** Such a change has a constant batch ID. One with a finer time keeps the key that earlier releases stored.
 
+**Cost.** Two equal changes with one time in seconds or milliseconds are one record.
+
 **Test.** `TestChanges`.

@@ -13,4 +13,6 @@ rates, said that no cause was found and that the report's faults did not explain
 level indicators. Other metrics still get only a cause that accounts for their change, and the incident says that the report's faults may
 be unrelated. Accepting every unknown metric would bring the earlier bug back.
 
+**Cost.** The classification is by names and matchers, so an alert on an unrelated metric such as `*_responses` can get the cause that harms its service.
+
 **Test.** `TestAlertOnTheRequestsOfAProxyGetsTheCauseThatHarmsItsService`.

@@ -13,4 +13,6 @@ of a lost index without a trace.
 **Fix.** The [one decision](../resends.md) covers losses, parts without a copy and parts with only an object. From cluster version 6, a recovery keeps the times and the epoch of each
 lost index. An index that a recovery of 0.5.0 gave up is still unknown, so an unnumbered resend of its surviving rows is stored again.
 
+**Cost.** A resend in doubt reads stored rows, and gets 503 while they can be in an unreadable part whose loss is not accepted. The catalog has an entry for each lost index.
+
 **Test.** `TestResendsStoreEachRecordOnce`.

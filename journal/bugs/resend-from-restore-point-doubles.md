@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** A later batch is compared too, if the restored parts of its tenant and signal have its times and it is not the newest of its source. Exempting batches
 that start after the restore, as first suggested, would still double those of a fast clock.
 
+**Cost.** After a restore, more batches are compared with the restored rows, which reads their objects.
+
 **Test.** `TestRestoredStreamTellsANewBatchFromAResend`, `TestResendsStoreEachRecordOnce`.

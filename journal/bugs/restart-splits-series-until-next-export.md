@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** The samples cannot decide, so the smaller error does. Counters and histograms are separate, since a wrong merge turns their difference into an increase. Gauges continue the old stream, as in 0.5.0,
 so a gauge that starts beside another is missing from a sum for up to one interval.
 
+**Cost.** A gauge that starts beside another with the same labels is missing from a sum for up to one interval.
+
 **Test.** `TestUndecidedStreamIsSeparateOnlyForACounter`. `TestNewStreamIsDistinctBeforeTheOtherIsDue` now uses counters.

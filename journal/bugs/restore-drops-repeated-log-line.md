@@ -13,4 +13,6 @@ after a second restore it can be in the middle of a resend.
 
 With `X-Batch-Id`, the same line under a new ID is the same request as a resend under a new ID, which the manual promises to recognize. It stays a `duplicate`.
 
+**Cost.** None known; not measured.
+
 **Test.** `TestRestoredStreamTellsANewBatchFromAResend`.

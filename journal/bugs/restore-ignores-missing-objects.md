@@ -17,4 +17,6 @@ That key then let `admin backup` succeed with none of its objects, while the nod
 **Limit.** A restore checks 16,384 entries, half of them the newest, and a backup 256 with files and 256 without. Neither opens manifest files: 13 months at the full load have some 30 million
 objects, and are left to the scrub.
 
+**Cost.** The lookups under Limit. `admin restore` and `admin backup` fail on a missing object, where they succeeded.
+
 **Test.** `TestBackupAndRestoreFailWhileTheBucketLacksAListedObject`, and `TestAcceptedLossCoversNoObjectOfAPartWithFiles`, which failed without the second fix.

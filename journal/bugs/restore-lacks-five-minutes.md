@@ -15,4 +15,6 @@ reason no bound can hold during an outage of the bucket.
 from that point to the restore, and `backup_failing` or `no_restore_point` shows before the window passes 5 minutes. Two causes of an unbounded window without a fault are
 fixed: [spread senders](sparse-tenants-block-restore-points.md) and [compactions](compactions-prevent-restore-points.md).
 
+**Cost.** None: no fix was made.
+
 **Test.** `TestRestoreWithDefaultSettingsLosesAtMostFiveMinutes`.

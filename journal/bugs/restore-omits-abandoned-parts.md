@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It also lists the times of the parts without a copy. A resend of those names `admin recover --accept-loss`.
 
+**Cost.** The listed gap spans all such parts of a tenant, so it can include intact times.
+
 **Test.** `TestRestoreListsTheTimesOfAbandonedParts`.

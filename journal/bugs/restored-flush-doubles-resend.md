@@ -12,4 +12,6 @@ Status: fixed
 
 Selecting by commit epoch needs no mark, but the first flush of the new cluster has an epoch from before the import.
 
+**Cost.** The outputs of a merge with an imported flush are not merged again.
+
 **Test.** `TestRowsOfAnImportedFlushAreRestoredBeforeAndAfterItsMerge`, `TestResendsStoreEachRecordOnce`.

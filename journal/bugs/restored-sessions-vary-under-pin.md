@@ -11,4 +11,6 @@ selected one of the others.
 
 **Fix.** Every declaration has its session's hash. Start times give the end of each restored session.
 
+**Cost.** Each declaration has a session's hash, and from cluster version 6 a stream stores its start time.
+
 **Test.** `TestEarlierRestoredSessionsStayDistinct`.

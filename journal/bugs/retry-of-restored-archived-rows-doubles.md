@@ -11,4 +11,6 @@ the earlier cluster, which are higher.
 
 **Fix.** In a restored cluster, the entries of manifest files precede every epoch, both in the search and in the check for damage.
 
+**Cost.** In a restored cluster, epochs exclude no archived part from a search, so a retry can read more objects.
+
 **Test.** `TestArchivedRowsOfAnEarlierClusterPrecedeEveryEpoch`, `TestErasureLeavesNoCopyAndChangesNoSnapshot`.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** The leader that has the batch passes the fence before it answers a lookup. Any duplicate counts as spread while its shard has a spread batch of the tenant
 beyond the newest epoch.
 
+**Cost.** The answer to such a retry waits for its shard's report. The lookup between shards has the new field `Tenant`.
+
 **Test.** `TestEveryAcknowledgementOfASpreadBatchPassesTheFence`.

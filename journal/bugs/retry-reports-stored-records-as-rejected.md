@@ -16,5 +16,7 @@ A lookup on another shard returns the counts too. The agent spools no request wi
 An agent also repeats the rejections of its last 16,000 requests. After its restart it reports those of the current limits, and logs and keeps the batch
 if the store's differ.
 
+**Cost.** A batch with rejections needs a lookup in the batch index, whose response between shards has the counts. An agent caches up to 4 MiB of rejections.
+
 **Test.** `TestRetryUnderLowerLimitsReportsNoRejection`, `TestRejectedBatchWithoutAnIDIsStoredOnceTheLimitsAdmitIt`, `TestRequestWithoutAValidRecordIsNotSpooled`,
 `TestRetryUnderOtherLimitsRepeatsTheFirstRejections`.

@@ -12,4 +12,6 @@ Status: fixed
 cluster a manifest has only one or two of a node's partitions, so their downloads would no longer overlap. That alone left 551 MiB,
 because each waiting read makes a pass. So a replica also remembers the manifests that have no cell of its gaps.
 
+**Cost.** A pass holds its partitions' states of all manifests in memory, and a replica the keys of the exhausted ones.
+
 **Test.** `TestDownloadReadsAManifestOnceEvenIfNoCacheHoldsIt`, `TestManifestWithoutNeededCellsIsNotReadAgain`.

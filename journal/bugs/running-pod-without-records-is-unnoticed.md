@@ -12,4 +12,6 @@ Status: open
 [healthy services lag for ever](running-fact-makes-healthy-service-lag.md), and was undone. A fix must know that no record of the tenant has the pod's name. That needs the pods
 of each stream with watermarks, which shards do not keep, and the instances of all partitions.
 
+**Cost.** None: the attempt was undone.
+
 **Test.** `TestWindowIsIncompleteWithoutARunningPodThatHasNeverDelivered` is an expected failure.

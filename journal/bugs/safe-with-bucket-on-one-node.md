@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** A part is safe if two healthy nodes can each supply it, from a file or from the bucket. `under_replicated` still counts an object while any node reaches it, and the problem `object_store` names the others.
 
+**Cost.** `health.safe` is false while parts depend on a bucket that fewer than two nodes reach.
+
 **Test.** `TestObjectIsSafeOnlyIfTheBucketOutlastsAnyNode`.

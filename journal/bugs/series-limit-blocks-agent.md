@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** A batch whose only unreported rejections are for `max_series` is kept while the quarantine has under an eighth of the spool. After that its rejected records are
 logged and counted, but cannot be resent. Other rejections are always kept. Evicting kept files was rejected, since that [has lost data](agent-evicts-quarantined-batches.md).
 
+**Cost.** Once the quarantine has an eighth of the spool, the points that `max_series` rejects are lost, although the agent has acknowledged them.
+
 **Test.** `TestSeriesLimitDoesNotFillTheSpool`.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** A renewal falls back to an access token that the API accepts; the command line does so only after its ID token has expired. The device grant sends a challenge.
 UserInfo stays unread, because any node must authorize a request from its token alone. The refusal now names that cause.
 
+**Cost.** The device grant sends a PKCE challenge to every provider.
+
 **Test.** `TestRenewalWithoutIDTokenChecksTheAccessToken`, `TestRenewalWithoutIDTokenUsesTheAccessTokenAfterTheExpiry`, `TestCommandLineLogin`, `TestAbsentGroupsClaimIsNamed`.

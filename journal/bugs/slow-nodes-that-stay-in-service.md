@@ -12,3 +12,5 @@ Status: limit
 | Both replicas of a rollup partition are slow | Any other node would have to scan the rows. |
 | One saturated node | Work moves away from it only where another node has the data. Overdue requests then [get 429](queued-reads-have-no-deadline.md). |
 | A frozen data directory | A thread in an uninterruptible system call outlasts any exit. |
+
+**Cost.** None: no fix was made.

@@ -13,4 +13,6 @@ true condition.
 **Fix.** The webhook drops only firings. The old group keeps a moved alert until the `keep_firing_for` of its new rule has passed. Raising
 `for` is unchanged, and now documented: Prometheus and 0.5.0 also make the alert pending, and without a resolution its incident stays open.
 
+**Cost.** After a move, the old group keeps the alert for up to the `keep_firing_for` of its new rule.
+
 **Test.** `TestWebhookKeepsTheResolutionOfAnySeverity` and `TestMovedAlertKeepsFiringForTheDurationOfItsNewRule`.

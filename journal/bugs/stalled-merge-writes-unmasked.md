@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** Each node tracks the inputs of its merges, moves and scans. The erasure waits until none has a deleted part, and only then for the
 reservations.
 
+**Cost.** An erasure waits for as long as a node's merge of a deleted part stalls.
+
 **Test.** `TestStalledMergeOfADeletedPartIsReportedUntilItEnds`. No test stalls a merge under a running erasure.

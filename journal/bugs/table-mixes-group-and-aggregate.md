@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** They are taken by position.
 
+**Cost.** None known; not measured.
+
 **Test.** `TestGroupAndAggregateWithOneNameKeepTheirValues`.

@@ -10,4 +10,6 @@ Status: open
 
 **Attempts.** None in code. An exact fix masks each quote before an investigation truncates it, which needs the tenant's rules in every detector.
 
+**Cost.** None: no fix was made.
+
 **Test.** `TestTruncatedTextWithoutAMatchIsKept`, an expected failure.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** In a form, that button submits again. The tab's `sessionStorage` keeps the values of an incident form with their request ID, so a repetition after a reload
 is stored once. Signing out discards them. The note is a text area.
 
+**Cost.** A draft stays in the tab's `sessionStorage` until it is sent, the user signs out, or the tab is closed.
+
 **Test.** `TestPeopleShareAnIncidentPage` (`testNoteDraft`).

@@ -14,4 +14,6 @@ The sweep deletes an unlisted object in those ranges unless a related cluster ex
 **Limit.** Objects from before 0.6.0, and those of a restored cluster after a node's restart that followed its last backup, cannot be attributed. The sweep says so, and
 an erasure still waits instead of ending `complete`.
 
+**Cost.** From cluster version 6, the catalog and its backups have up to 4,096 earlier ranges of copy IDs.
+
 **Test.** `TestSweepOnASharedPrefixDeletesTheObjectsOfItsClusterAndPredecessor`.

@@ -13,4 +13,6 @@ measurement is cached for 2 s from a seal.
 **Fix.** `usage` counts a removed part until the tenant's newest snapshot lacks it. Measuring only that snapshot's parts was rejected, because it would omit
 a flush that `admin compact` has just reported.
 
+**Cost.** None known; not measured.
+
 **Test.** `TestExpiredPartCountsWhileNewSnapshotsReadIt`. On three nodes with 60 tenants that were polled in turn, 0.5.0 showed the difference for 4 and 10 tenants in two runs, and the fix for none.

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** Format characters are optional, both normal forms match, and a quoted CSV field is unquoted. The catalog tracks which values have matched,
 and the command names the other lines.
 
+**Cost.** A line matches more spellings. The catalog records the rules without a match, and the API has the new field `unmatched_rules`.
+
 **Test.** `TestValueRuleIgnoresInvisibleCharactersAndTheNormalForm`, `TestEraseReadsValuesAsFilesHaveThemAndNamesTheUnmatchedLines`.

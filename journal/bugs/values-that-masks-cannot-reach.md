@@ -14,3 +14,5 @@ These were analyzed, and no fix was built. The first and the fourth have the exp
 | Rollups keep cells for two days after their rows, or a week if their node is lost. | A file has many tenants and is immutable, so a shorter delay only multiplies its rewrites and uploads. No read returns those cells, and an erasure purges them at once. |
 | An erased value stays in process memory, the bucket's versions and agents' spools. | Go does not clear freed memory. Versions are what restores a damaged object, and the store's credentials need no right to delete them. The cluster cannot reach an agent. [The manual](../../docs/erasure.md) lists what to clear. |
 | A search for an erased value stores it in the audit log again. | The store would have to keep the value, or a guessable hash of it, to know it. A redaction rule masks it. |
+
+**Cost.** An erasure that matches a sender's name ends `incomplete`.

@@ -17,4 +17,6 @@ Only a witness that takes part in both the acknowledgement and the vote can tell
 | The bucket before each acknowledgement or vote | Its outage would stop ingest or elections, which the fault model forbids, and its reads can be stale. |
 | A jump of the wall clock, or the hypervisor's generation ID | The guest learns of either only after it has resumed, if at all, and an election takes a second. It would narrow the case, and cannot be tested without a hypervisor. |
 
+**Cost.** None: no fix was made.
+
 **Test.** `TestVMThatIsRevertedWithItsMemoryLosesNoEntry` is expected to fail. It cannot copy memory, so it ends the rejoin of an old disk by hand.

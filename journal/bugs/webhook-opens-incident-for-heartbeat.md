@@ -12,4 +12,6 @@ one Alertmanager route served both.
 **Fix.** Both paths use `needsIncident`. The webhook also ignores an alert whose label names another tenant; that tenant's rule has already
 recorded it. Alerts of `default` have no label, so they need a route of their own.
 
+**Cost.** A webhook's alert of severity `none` or `info`, or of another tenant, opens no incident, where it did in 0.5.0.
+
 **Test.** `TestRepeatedNotificationsShareOneIncidentAndReport`.

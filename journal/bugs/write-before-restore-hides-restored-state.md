@@ -13,5 +13,7 @@ An agent replaced its rules by none, and an early resend was stored twice.
 **Fix.** See [the decision](../restore-gate.md). A new cluster on a used bucket refuses writes until its restore or `admin start-empty`, and any other refuses a
 backup that overlaps its own state.
 
+**Cost.** A new cluster on a used bucket refuses writes until an operator acts, and one whose bucket does not answer waits for it. `admin restore` refuses overlapping state.
+
 **Test.** `TestNewClusterTakesWritesOnlyAfterItsRestore` and the others of `first_start_test.go`, `TestClusterThatAwaitsARestoreChangesNoTenantState`,
 `TestNoBatchIsRoutedWhileARestoreIsPending`, and `TestColdTierOnSimulator` on real processes.

@@ -29,4 +29,6 @@ together with those, so only a second node in X's zone, or the bucket, could tel
 
 The wait ends when B or C returns, or is declared lost.
 
+**Cost.** None known; not measured. The failed attempt was not kept.
+
 **Test.** `TestMajorityWithoutAZoneWitnessCommitsAfterAChangeOfTheFailedVoters` is expected to fail.
