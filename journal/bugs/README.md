@@ -8,6 +8,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
+- [A costlier customer and some declines are missed](investigation-misses-customers-and-declines.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [The error logs of Pino and Serilog have no level](investigation-unknown-level-fields.md)
@@ -39,6 +40,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A damaged cold object cannot be repaired](damaged-object-has-no-other-copy.md)
 - [`declare-lost` beside an old disk loses batches](declare-lost-beside-old-disk.md)
 - [The series of a former rule can keep a copy of an erased value](deleted-rule-keeps-unmatched-copy.md)
+- [Duplicates that the store cannot recognize](duplicates-without-identity.md)
 - [An erasure of many distinct values is incomplete](erasure-incomplete-above-256-values.md)
 - [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
@@ -56,6 +58,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [One lost batch index object refused every new stream](lost-index-refuses-new-streams.md)
 - [Lost nodes acknowledge batches after a recovery](lost-nodes-acknowledge-after-recovery.md)
+- [Pods that had moved to a late host were a loss of requests](move-to-late-host-is-a-cause.md)
+- [A new agent wrote card numbers to its spool](new-agent-spools-unmasked-values.md)
 - [Numbered batches of changing hosts need a source](numbered-batches-of-changing-hosts-need-a-source.md)
 - [Each side of a partition admitted a tenant's whole rate](partition-multiplies-tenant-rate.md)
 - [Small cases of the read APIs](read-api-small-cases.md)
@@ -70,6 +74,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
 - [Slow clocks at `admin init` admit records past retention (open)](slow-clocks-at-creation-admit-old-records.md)
 - [Slow nodes that stay in service delay the others](slow-nodes-that-stay-in-service.md)
+- [A small stalled instance permits `no_anomaly`](small-stalled-instance-permits-no-anomaly.md)
 - [One stale answer of the bucket lost a backup or its objects](stale-read-releases-abandoned-backup.md)
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
 - [A pair of servers with the label `replica` counts twice](thanos-replica-counts-twice.md)
@@ -220,7 +225,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Attribute keys that contain IDs exhausted each leader](distinct-attribute-keys-kill-each-leader.md)
 - [One down node shrank every group to three voters](down-node-shrinks-five-voters.md)
 - [Two machines with one host name destroyed the catalog](duplicate-host-name-destroys-quorum.md)
-- [Duplicates that the store cannot recognize](duplicates-without-identity.md)
 - [Without a bucket, early merges filled half-empty disks](early-merges-fill-disks.md)
 - [A node whose files were deleted still counted as a replica](emptied-directory-counts-as-replica.md)
 - [`--snapshot ''` read without a pin](empty-flag-selects-default.md)
@@ -497,10 +501,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Merges kept new rollup replicas incomplete](merges-keep-rollups-incomplete.md)
 - [A 403 for a missing marker stopped cold writes with an unclear error](missing-marker-gets-403.md)
 - [A mistyped data directory discarded intact parts](mistyped-data-directory-discards-intact-parts.md)
-- [Pods that had moved to a late host were a loss of requests](move-to-late-host-is-a-cause.md)
 - [A node that missed the move of the cold tier wrote to the old location](moved-bucket-with-forgotten-node.md)
 - [Origins that had moved were reported as forgotten](moved-origins-are-reported-as-forgotten.md)
-- [A new agent wrote card numbers to its spool](new-agent-spools-unmasked-values.md)
 - [A new data directory was not durable](new-data-directory-not-durable.md)
 - [A new gateway with watermarks succeeded a stalled host](new-gateway-replaces-stalled-host.md)
 - [A new or steadily late instance got its caller blamed](new-instance-is-not-lagging.md)

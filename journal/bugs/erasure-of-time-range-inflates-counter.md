@@ -14,4 +14,4 @@ Masking the series for all time would leave the scope.
 **Cost.** A start with a bound flushes, and reads three columns of up to 8 hours of metrics. A series with no point in 2 hours on one side is still
 divided.
 
-**Test.** `checkDividedSeriesIsRefused` in `test/erasure`.
+**Test.** `checkDividedSeriesIsRefused` in `TestValuesInRuleFilesOrBeyondTheValueLimitAreNotCalledErased`.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** The entries of a log query have these labels too.
 
-**Test.** `testdata/scopes.txt`.
+**Test.** `TestScripts` with `testdata/scopes.txt`.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** A query that fails scans its whole range.
 
-**Test.** `testdata/line_order.txt`.
+**Test.** `TestScripts` with `testdata/line_order.txt`.

@@ -1,6 +1,6 @@
 # Pods that had moved to a late host were a loss of requests
 
-Status: fixed
+Status: limit
 
 **Found by** an independent model tester. 0.5.0 has it too.
 

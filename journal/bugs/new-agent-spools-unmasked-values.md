@@ -1,6 +1,6 @@
 # A new agent wrote card numbers to its spool
 
-Status: fixed
+Status: limit
 
 **Found by** the project's own test.
 

@@ -13,6 +13,6 @@ Status: limit
 **What remains.** Without a bucket, during its outage, or if the copies lack only the last few seconds, no reachable storage differs from that after a power loss. Waiting for A in every such case would
 make each restart of four of five voters need an operator.
 
-**Cost.** A node writes its stamp to the bucket while a member does not witness it, and reads it after a reboot. Groups with such old disks wait for the down voter.
+**Cost.** A node writes its stamp to the bucket while a member does not witness it, and reads it after a reboot, which an outage of the bucket delays by up to 2 s. Groups with such old disks wait for the down voter.
 
 **Test.** `TestTwoOldDisksWithOutsideStampsWaitForADownVoter`. `TestTwoOldDisksBesideADownVoterLoseNoEntry` has no bucket, and is expected to fail.
