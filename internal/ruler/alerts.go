@@ -39,6 +39,8 @@ type alert struct {
 	// IncompleteTimes has the times, in nanoseconds, at which the recorded series that the alert reads can lack late data.
 	IncompleteTimes model.TimeRange `cbor:",omitzero"`
 	Delay           time.Duration   `cbor:",omitempty"` // The group's wait for data at FiredAt.
+	// ResolutionDueAt is the wall time before which Alertmanager does not get the resolution. See setDelays.
+	ResolutionDueAt int64 `cbor:",omitempty"`
 	// TrueUntil is the query time through which an expiryProjection has shown the condition to be true.
 	TrueUntil int64 `cbor:",omitempty"`
 	// Fingerprints has that of the labels of its last true evaluation, and then those of its earlier labels.

@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -35,6 +36,7 @@ type Delivery struct {
 	tenant   string
 	annotate Annotator
 	post     func(ctx context.Context, tenant string, alerts []Notification) error
+	getTime  func() time.Time
 	// annotations has the last result of annotate by alertHistory.key. It replaces that of a failed call.
 	annotations map[string]map[string]string
 	// postedTimes has the time of the last transition that Alertmanager got of each alert, while others are behind.
@@ -51,7 +53,7 @@ func (s *Service) NewDelivery(tenant string, annotate Annotator) *Delivery {
 	post := func(ctx context.Context, tenant string, alerts []Notification) error {
 		return queues.postAlerts(ctx, s.convertNotifications(tenant, alerts))
 	}
-	return &Delivery{tenant: tenant, annotate: annotate, post: post}
+	return &Delivery{tenant: tenant, annotate: annotate, post: post, getTime: s.getTime}
 }
 
 // advanceDelivered raises the delivered times to those of minimum, and returns them.
@@ -76,10 +78,12 @@ func (d *Delivery) Send(ctx context.Context, episodes []Notification, stateTime 
 	if annotationErr == nil {
 		d.advanceDelivered(deliveryTimes{Annotator: stateTime.UnixMilli()})
 	}
-	hasMore, postErr := d.postNextTransitions(ctx, histories)
+	hasMore, firstDeferredTime, postErr := d.postNextTransitions(ctx, histories)
 	if postErr == nil && !hasMore {
-		d.postedTimes = nil
-		d.advanceDelivered(deliveryTimes{Alertmanager: stateTime.UnixMilli()})
+		if firstDeferredTime > stateTime.UnixMilli() {
+			d.postedTimes = nil
+		}
+		d.advanceDelivered(deliveryTimes{Alertmanager: min(stateTime.UnixMilli(), firstDeferredTime-1)})
 	}
 	isFirstFailure := (annotationErr != nil || postErr != nil) && !d.hasFailed
 	switch d.hasFailed = annotationErr != nil || postErr != nil; {
@@ -116,14 +120,23 @@ func (d *Delivery) annotateHistories(ctx context.Context, histories []alertHisto
 	return isPending, nil
 }
 
-// postNextTransitions posts one notification for each of histories, and reports whether any has a later one.
-func (d *Delivery) postNextTransitions(ctx context.Context, histories []alertHistory) (hasMore bool, err error) {
+// postNextTransitions posts one notification for each of histories, and reports whether any has a later one. In place of
+// a resolution that is not due, it repeats the firing. firstDeferredTime is the earliest of those, or math.MaxInt64.
+func (d *Delivery) postNextTransitions(
+	ctx context.Context, histories []alertHistory,
+) (hasMore bool, firstDeferredTime int64, err error) {
 	defer admission.RecoverPanic(&err)
+	firstDeferredTime = math.MaxInt64
 	alerts, postedTimes := make([]Notification, len(histories)), make(map[string]int64, len(histories))
 	deliveredTime := d.getDelivered().Alertmanager
 	for index, history := range histories {
 		postedTime := max(deliveredTime, d.postedTimes[history.key])
 		remaining := history.listTransitionsAfter(postedTime)
+		if next := remaining[0]; !next.EndsAt.IsZero() && next.getTransitionTime() > postedTime &&
+			next.resolutionDueAt != 0 && d.getTime().UnixMilli() < next.resolutionDueAt {
+			firstDeferredTime, next.EndsAt = min(firstDeferredTime, next.getTransitionTime()), time.Time{}
+			remaining = []Notification{next}
+		}
 		hasMore, postedTimes[history.key] = hasMore || len(remaining) > 1, remaining[0].getTransitionTime()
 		alerts[index], alerts[index].Annotations = remaining[0], map[string]string{}
 		alerts[index].isRepeated = remaining[0].getTransitionTime() <= postedTime
@@ -134,5 +147,5 @@ func (d *Delivery) postNextTransitions(ctx context.Context, histories []alertHis
 	if err == nil {
 		d.postedTimes = postedTimes
 	}
-	return hasMore, err
+	return hasMore, firstDeferredTime, err
 }

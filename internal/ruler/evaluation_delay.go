@@ -40,9 +40,19 @@ func (n Notification) RemoveDelay() Notification {
 	return n
 }
 
-// setDelays sets the Delay of those of alerts that begin to fire.
+// maxGroupWait bounds the time that Alertmanager needs to page for an alert. It is the default group_interval.
+const maxGroupWait = 5 * time.Minute
+
+// setDelays sets the Delay of those of alerts that begin to fire. If the group has caught up since, the resolution keeps
+// that shift, or Alertmanager would get it within the group_wait of an alert that has outlasted that.
 func (e *evaluation) setDelays(alerts []alert, now time.Time) {
 	for index := range alerts {
+		if current := &alerts[index]; current.ResolvedAt == e.time.UnixMilli() {
+			dueMillis := min(current.ResolvedAt, current.FiredAt+maxGroupWait.Milliseconds()) + current.Delay.Milliseconds()
+			if dueMillis > now.UnixMilli() {
+				current.ResolutionDueAt = dueMillis
+			}
+		}
 		if alerts[index].FiredAt == e.time.UnixMilli() {
 			delay := min(now.Sub(e.time)-e.coverageLead, e.options.Config.MaxWait)
 			alerts[index].Delay = max(delay, 0).Truncate(time.Second)

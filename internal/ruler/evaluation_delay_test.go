@@ -35,3 +35,38 @@ func TestAlertmanagerGetsAnOldStartOnlyInACatchUp(t *testing.T) {
 		}
 	}
 }
+
+// The group is 150 s behind at the firings of a and b, and has caught up 10 s later.
+func TestResolutionInACatchUpKeepsTheDelayOfItsFiring(t *testing.T) {
+	now := time.UnixMilli(161_000)
+	delivery, annotator, alertmanager := newTestDelivery()
+	delivery.getTime = func() time.Time { return now }
+	newAlert := func(name string, firedAt, resolvedAt int64, delay time.Duration) alert {
+		return alert{Labels: map[string]string{"alertname": name}, FiredAt: firedAt, ResolvedAt: resolvedAt, Delay: delay}
+	}
+	alerts := []alert{newAlert("a", 1000, 71_000, 150*time.Second), newAlert("b", 1000, 0, 150*time.Second), newAlert("c", 66_000, 71_000, 0)}
+	(&evaluation{time: time.UnixMilli(71_000)}).setDelays(alerts, now)
+	state := groupState{Time: 160_000, Rules: []ruleState{{Alerts: append(alerts, newAlert("a", 150_000, 0, 0))}}}
+	sendState := func(count int) (delay time.Duration) {
+		for range count {
+			delay = delivery.Send(t.Context(), state.listNotifications(), convertMillis(state.Time))
+		}
+		return delay
+	}
+	if delay := sendState(3); delay != pendingResendInterval {
+		t.Errorf("delay=%s while a resolution waits, expected %s", delay, pendingResendInterval)
+	}
+	alertmanager.expectCalls(t, "[a+1000 b+1000 c+66000]", "[a+1000 b+1000 c-71000]", "[a+1000 b+1000 c-71000]")
+	if expected := "[a+1000 a-71000 a+150000 b+1000 c+66000 c-71000]"; annotator.calls[0] != expected {
+		t.Errorf("the incidents got %s, expected %s", annotator.calls[0], expected)
+	}
+
+	state.Backlog = findBacklog(state.listNotifications(), delivery.getDelivered())
+	delivery = &Delivery{post: delivery.post, annotate: delivery.annotate, getTime: delivery.getTime, delivered: state.getDelivered()}
+	sendState(1) // The next owner waits too.
+	now = time.UnixMilli(221_000)
+	if delay := sendState(2); delay != ResendInterval {
+		t.Errorf("delay=%s after the delivery, expected %s", delay, ResendInterval)
+	}
+	alertmanager.expectCalls(t, "[a+1000 b+1000 c-71000]", "[a-71000 b+1000 c-71000]", "[a+150000 b+1000 c-71000]")
+}

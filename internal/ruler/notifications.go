@@ -24,8 +24,9 @@ type Notification struct {
 	// EndedFingerprints has those with which a resolved alert has fired. After a mask, they are not all that of Labels.
 	EndedFingerprints []uint32
 
-	delay      time.Duration // See addDelay.
-	isRepeated bool          // Alertmanager has already got this transition.
+	delay           time.Duration // See addDelay.
+	resolutionDueAt int64         // That of the alert.
+	isRepeated      bool          // Alertmanager has already got this transition.
 }
 
 // getTransitionTime returns the end of n, or its start while it fires, in Unix milliseconds.
@@ -133,7 +134,7 @@ func (s *groupState) listNotifications() (notifications []Notification) {
 				notifications = append(notifications, Notification{
 					Labels: current.Labels, Annotations: current.Annotations, Query: rule.Query,
 					StartsAt: convertMillis(current.FiredAt), EndsAt: convertMillis(current.ResolvedAt),
-					EndedFingerprints: current.listEndedFingerprints(isCurrent), delay: current.Delay,
+					EndedFingerprints: current.listEndedFingerprints(isCurrent), delay: current.Delay, resolutionDueAt: current.ResolutionDueAt,
 				})
 			}
 		}

@@ -144,6 +144,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The card rule missed spellings and lengths](card-rule-misses-spellings.md)
 - [An outage of the catalog counted as the senders' silence](catalog-outage-completes-windows.md)
 - [An outage of the catalog put current rows into the cold tier](catalog-outage-makes-rows-cold.md)
+- [An alert that fired shortly before its group caught up never paged](catch-up-resolves-alert-within-group-wait.md)
 - [Snapshots shared cached reads of different rows](change-listing-cache-ignores-erasure.md)
 - [Longer listings omitted rollbacks](change-listing-omits-rollback.md)
 - [Changed rules would have changed pinned results during an upgrade](changed-rules-under-old-snapshots.md)

@@ -12,6 +12,5 @@ Status: fixed
 by the annotation `evaluation_delay`. Sending the present time was rejected: in a catch-up the resolution follows within a second, so a long alert would never page.
 
 **Cost.** `startsAt` and `endsAt` differ from the evaluations by the delay, and a page comes `group_wait` later, as configured. A catch-up of over `group_wait` still bypasses it.
-After a shorter one, an alert must outlast `group_wait` by the length of the catch-up to page.
 
 **Test.** `TestAlertmanagerGetsAnOldStartOnlyInACatchUp`, seen failing.
