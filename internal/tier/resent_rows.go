@@ -2,6 +2,7 @@ package tier
 
 import (
 	"context"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -75,40 +76,75 @@ func canHaveResentRows(entry, returnedPart *catalog.Part) bool {
 		(entry.Kind == catalog.Manifest || entry.AllRowsEpoch == 0 || entry.AllRowsEpoch >= returnedPart.Absence.ResendEpoch)
 }
 
-// FindResentRows returns the rows of an absent part that have an equal row in a part from its ResendEpoch on, as
-// part.MergeInput.OmittedRows, and their number.
-func (s *Store) FindResentRows(ctx context.Context, entry *catalog.Part) (isResent map[int][]bool, rowCount int64, _ error) {
-	reader, err := s.OpenMergeInput(ctx, entry, nil)
-	if err != nil {
-		return nil, 0, err
-	}
-	isResent = map[int][]bool{}
-	for index, info := range reader.ListBlocks() {
-		resentRows, err := s.findResentRowsInBlock(ctx, entry, reader, index)
-		if err != nil {
-			return nil, 0, err
-		}
-		if rowCount += int64(len(resentRows)); len(resentRows) > 0 {
-			isResent[index] = make([]bool, info.RowCount)
-		}
-		for _, row := range resentRows {
-			isResent[index][row] = true
-		}
-	}
-	return isResent, rowCount, nil
+// ResentRows is the result of FindResentRows.
+type ResentRows struct {
+	IsResent map[int][]bool // See part.MergeInput.OmittedRows.
+	RowCount int64
+	Removed  *RemovedRows
 }
 
+// FindResentRows returns the rows of an absent part that have an equal row in a part from its ResendEpoch on.
+// earlierRemovals are those of the parts that have returned before.
+func (s *Store) FindResentRows(ctx context.Context, entry *catalog.Part, earlierRemovals []*RemovedRows) (ResentRows, error) {
+	reader, err := s.OpenMergeInput(ctx, entry, nil)
+	if err != nil {
+		return ResentRows{}, err
+	}
+	var removedHashes [][]uint64
+	for _, removed := range earlierRemovals {
+		if removed.canShareResends(entry) {
+			removedHashes = append(removedHashes, removed.blockHashes...)
+		}
+	}
+	result, earlierCount := ResentRows{IsResent: map[int][]bool{}}, len(removedHashes)
+	for index, info := range reader.ListBlocks() {
+		resentRows, hashes, err := s.findResentRowsInBlock(ctx, entry, reader, index, removedHashes)
+		if err != nil {
+			return ResentRows{}, err
+		}
+		if result.RowCount += int64(len(resentRows)); len(resentRows) > 0 {
+			result.IsResent[index], removedHashes = make([]bool, info.RowCount), append(removedHashes, hashes)
+		}
+		for _, row := range resentRows {
+			result.IsResent[index][row] = true
+		}
+	}
+	result.Removed = &RemovedRows{entry: entry, blockHashes: slices.Clone(removedHashes[earlierCount:])}
+	return result, nil
+}
+
+// findResentRowsInBlock also returns the hashes of resentRows in ascending order.
 func (s *Store) findResentRowsInBlock(
-	ctx context.Context, entry *catalog.Part, reader *part.Reader, blockIndex int,
-) (resentRows []uint32, err error) {
+	ctx context.Context, entry *catalog.Part, reader *part.Reader, blockIndex int, removedHashes [][]uint64,
+) (resentRows []uint32, resentHashes []uint64, err error) {
 	err = admission.UseMemory(ctx, estimateBlockSearchBytes(entry), func(ctx context.Context) error {
 		rows, err := reader.ReadBlock(ctx, blockIndex, nil)
-		if err == nil { // A group has the rows of several batches, of which only some can have been resent.
-			resentRows, err = s.FindStoredRows(ctx, rows, RowQuery{AcceptsPartialGroups: true, returnedPart: entry})
+		if err != nil {
+			return err
 		}
+		aliases, err := newSourceAliases(s.Catalog.State(), rows)
+		if err != nil {
+			return err
+		}
+		hashes := hashComparedRows(rows)
+		removedCounts := countRemovedRows(hashes, removedHashes)
+		rows, allHashes := appendRemovedRows(aliases.replaceSources(rows), hashes, removedCounts)
+		// A group has the rows of several batches, of which only some can have been resent.
+		matchedRows, err := s.FindStoredRows(ctx, rows, RowQuery{AcceptsPartialGroups: true, returnedPart: entry, aliases: aliases})
+		resentRows = selectUnusedMatches(hashes, gatherHashes(allHashes, matchedRows), removedCounts)
+		resentHashes = gatherHashes(hashes, resentRows)
+		slices.Sort(resentHashes)
 		return err
 	})
-	return resentRows, err
+	return resentRows, resentHashes, err
+}
+
+func gatherHashes(hashes []uint64, rows []uint32) []uint64 {
+	gathered := make([]uint64, len(rows))
+	for index, row := range rows {
+		gathered[index] = hashes[row]
+	}
+	return gathered
 }
 
 // estimateBlockSearchBytes returns the memory of one decoded block of entry with its hashes.

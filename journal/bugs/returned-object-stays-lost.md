@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** While an index object is lost, the batches that need it cause one lookup a second for it, and wait up to 2 s for a bucket that does not answer.
 
-**Test.** `TestIndexIsReadAgainOnceItsObjectReturns` and `TestEachNodeForgetsALossOnceItsObjectReturns`, which both failed without the lookups.
+**Test.** `TestIndexIsReadAgainOnceItsObjectReturns` failed with a substitute that is never rechecked, and `TestEachNodeForgetsALossOnceItsObjectReturns` without the lookup of `forgetReturnedObjects`.

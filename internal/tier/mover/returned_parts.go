@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/tier"
 )
 
 const flushResendsTimeout = time.Minute
@@ -50,21 +51,32 @@ func (m *Mover) compareReturnedPart(ctx context.Context, entry *catalog.Part) er
 			return m.Catalog.UpdateAbsences(ctx, catalog.AbsenceCommand{Lost: []model.PartID{entry.ID}, IsFinal: true})
 		}
 	}
+	m.pruneRemovedRows()
 	defer m.store.TrackRewrite(entry)()
-	isResent, rowCount, err := m.store.FindResentRows(ctx, entry)
-	compared := &catalog.ComparedPart{ID: entry.ID, ReturnIndex: entry.Absence.ReturnIndex, ResentRowCount: rowCount}
-	if err == nil && rowCount > 0 { // Pins retain the input, so the outputs need no commit epochs.
+	resent, err := m.store.FindResentRows(ctx, entry, m.removedRows)
+	compared := &catalog.ComparedPart{ID: entry.ID, ReturnIndex: entry.Absence.ReturnIndex, ResentRowCount: resent.RowCount}
+	if err == nil && resent.RowCount > 0 { // Pins retain the input, so the outputs need no commit epochs.
 		compared.Outputs, err = m.runMergeTask(ctx, mergeTask{
-			Inputs: []*catalog.Part{entry}, Policy: m.getAgePolicy(), Horizon: math.MaxUint64, omittedRows: isResent,
+			Inputs: []*catalog.Part{entry}, Policy: m.getAgePolicy(), Horizon: math.MaxUint64, omittedRows: resent.IsResent,
 		})
 	}
 	if err == nil {
+		m.removedRows = append(m.removedRows, resent.Removed) // A command that fails can have been applied.
 		err = m.Catalog.UpdateAbsences(ctx, catalog.AbsenceCommand{Compared: compared})
 	}
 	if err != nil {
 		m.abandonParts(ctx, compared.Outputs)
 	}
 	return err
+}
+
+// pruneRemovedRows drops the results of comparisons that were not committed, and those that no absent part needs.
+func (m *Mover) pruneRemovedRows() {
+	if len(m.removedRows) == 0 {
+		return
+	}
+	absentParts := m.Catalog.State().ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.IsAbsent() })
+	m.removedRows = slices.DeleteFunc(m.removedRows, func(removed *tier.RemovedRows) bool { return !removed.IsNeeded(absentParts) })
 }
 
 // listResendEpochs returns the distinct catalog.Absence.ResendEpoch of the live parts, in ascending order.

@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -69,13 +72,26 @@ func (s lossScenario) resendLines(letters string) *catalog.Part {
 	return s.storeLines(letters)
 }
 
-// waitForLines waits until absentCount parts are absent, and then expects the lines of letters.
-func (s lossScenario) waitForLines(absentCount int, letters string) {
+func (s lossScenario) waitForAbsentCount(absentCount int) {
 	s.t.Helper()
 	s.waitUntil("the parts have returned", func() bool {
 		return len(s.state.ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.IsAbsent() })) == absentCount
 	})
 	s.advanceTime(0)
+}
+
+func (s lossScenario) checkRowCount(expectedCount int) error {
+	rows, err := s.readRows(s.nodes[0].store, s.state.GetNewestEpoch())
+	if requireSuccess(s.t, err); len(rows) != expectedCount {
+		return fmt.Errorf("row_count=%d, expected %d", len(rows), expectedCount)
+	}
+	return nil
+}
+
+// waitForLines waits until absentCount parts are absent, and then expects the lines of letters.
+func (s lossScenario) waitForLines(absentCount int, letters string) {
+	s.t.Helper()
+	s.waitForAbsentCount(absentCount)
 	s.verifyRows(s.nodes[0], s.state.GetNewestEpoch(), blocktest.FormatRows(s.buildLines(letters)))
 }
 
@@ -214,9 +230,117 @@ func TestOtherLinesOfAPartReturnAfterAnUntimedResend(t *testing.T) {
 	s := newLossScenario(t, Options{})
 	s.returnAfterUntimedBatch("b")
 	s.advanceTime(0)
-	rows, violation := s.readRows(s.nodes[0].store, s.state.GetNewestEpoch())
-	if requireSuccess(t, violation); len(rows) != 2 {
-		violation = fmt.Errorf("row_count=%d, expected 2", len(rows))
+	knownbugtest.ExpectFailure(t, "untimed_resend_omits_returned_part", s.checkRowCount(2))
+}
+
+// returnTwoPartsWithEqualLines loses the lines "aab" and "aac", resends letters, and returns the second part after the first.
+func (s lossScenario) returnTwoPartsWithEqualLines(letters string, betweenReturns func()) {
+	first := s.preventMerge(s.storeLines("aab"))
+	second := s.preventMerge(s.storeLines("aac"))
+	restoreFirst, restoreSecond := s.loseObject(first), s.loseObject(second)
+	s.resendLines(letters)
+	restoreFirst()
+	s.waitForAbsentCount(1)
+	betweenReturns()
+	restoreSecond()
+	s.waitForAbsentCount(0)
+}
+
+func TestResentRowReplacesARowOfOnlyOnePart(t *testing.T) {
+	for _, letters := range []string{"aac", "aab", "aaab", "aabaac"} {
+		t.Run(letters, func(t *testing.T) {
+			s := newLossScenario(t, Options{})
+			s.returnTwoPartsWithEqualLines(letters, func() {})
+			s.waitForLines(0, "aabaac")
+		})
 	}
-	knownbugtest.ExpectFailure(t, "untimed_resend_omits_returned_part", violation)
+}
+
+func TestResentRowReplacesARowOfOnlyOnePartAcrossARestart(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	s.returnTwoPartsWithEqualLines("aac", func() {
+		s.nodes[0].stop()
+		s.startNode(s.nodes[0], nodeConfig{roles: hotAndWarm})
+	})
+	knownbugtest.ExpectFailure(t, "equal_lines_of_two_returned_parts", s.checkRowCount(6))
+}
+
+func TestLostResendIsRemovedLikeItsLostOriginal(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	restoreOriginal := s.loseObject(s.storeLines("ab"))
+	restoreResend := s.loseObject(s.resendLines("b"))
+	s.resendLines("b")
+	restoreOriginal()
+	s.waitForLines(1, "ab")
+	restoreResend()
+	s.waitForLines(0, "ab")
+}
+
+// returnAfterResend loses the part of lost, stores the result of buildResend, and returns that part.
+func (s lossScenario) returnAfterResend(lost *block.Block, buildResend func() *block.Block) {
+	s.flush(0, lost)
+	s.compact()
+	restoreObject, resent := s.loseObject(s.listLiveParts()[0]), buildResend()
+	waittest.WaitForSuccess(s.t, waitTimeout, func() error {
+		_, err := s.nodes[1].store.FindStoredRows(s.t.Context(), lost, tier.RowQuery{})
+		return err
+	})
+	s.flush(0, resent)
+	restoreObject()
+	s.waitForAbsentCount(0)
+}
+
+func TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged(t *testing.T) {
+	// An empty source is the host, or shared if that is masked.
+	type attempt struct {
+		host, source string
+		isMasked     bool
+	}
+	for name, testCase := range map[string]struct {
+		lost, resent  attempt
+		expectedCount int
+	}{
+		"added rule":          {attempt{"h", "", false}, attempt{"h", "", true}, 1},
+		"removed rule":        {attempt{"h", "", true}, attempt{"h", "", false}, 1},
+		"agent, added rule":   {attempt{"h", "h", false}, attempt{"h", "h", true}, 1},
+		"agent, removed rule": {attempt{"h", "h", true}, attempt{"h", "h", false}, 1},
+		"other host":          {attempt{"h", "", false}, attempt{"i", "", true}, 2},
+		"other source":        {attempt{"h", "s", false}, attempt{"h", "t", true}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossScenario(t, Options{})
+			buildAttempt := func(sent attempt) *block.Block {
+				command := &catalog.SetRedactionCommand{Tenant: "a", Key: make([]byte, 32)}
+				if sent.isMasked {
+					command.Rules = []redact.Rule{{Attribute: "host.name"}}
+				}
+				s.mustCommit(catalog.Command{SetRedaction: command})
+				row := blocktest.Row{"time": s.lineTime, "service": "a", "host": sent.host}
+				masked, _ := s.state.GetMasker("a").MaskBlock(blocktest.Build("a", model.Logs, row))
+				host := string(block.ParseIdentity(masked.GetOrigin(0).Resource).Host)
+				row["host"], row["source"] = host, cmp.Or(sent.source, host)
+				if sent.isMasked {
+					row["source"] = cmp.Or(sent.source, model.SharedSourcePrefix+"0")
+				}
+				return blocktest.Build("a", model.Logs, row)
+			}
+			s.returnAfterResend(buildAttempt(testCase.lost), func() *block.Block { return buildAttempt(testCase.resent) })
+			requireSuccess(t, s.checkRowCount(testCase.expectedCount))
+		})
+	}
+}
+
+func TestPartReturnsWithoutResentRowsThatAnOlderReleaseHasDecoded(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	payload, err := otlp.ConvertJSON(model.Logs, fmt.Appendf(nil, `{"resourceLogs":[{"scopeLogs":[{"logRecords":`+
+		`[{"timeUnixNano":"%d","attributes":[{"key":"service.name","value":{"stringValue":"a"}}]}]}]}]}`, s.lineTime))
+	requireSuccess(t, err)
+	decodeRows := func(options otlp.Options) *block.Block {
+		options.Tenant, options.Signal, options.Source = "a", model.Logs, "host"
+		batch, err := otlp.Decode(payload, options)
+		requireSuccess(t, err)
+		return batch.Records.ToBlock()
+	}
+	s.returnAfterResend(decodeRows(otlp.Options{Version: 1}), func() *block.Block { return decodeRows(otlp.Options{}) })
+	knownbugtest.ExpectFailure(t, "returned_part_of_old_release_doubles", s.checkRowCount(1))
 }
