@@ -168,3 +168,41 @@ func TestHeaderlessBatchesTakeNoSequenceNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestNewNumberedSenderLeavesAnUnmarkedStreamWithItsFirstBatch(t *testing.T) {
+	headerless, numbered := Metadata{IsAnonymous: true}, Metadata{IsAnonymous: true, Sequence: 1}
+	for name, testCase := range map[string]struct {
+		earlier, first                  Metadata
+		isMarked, isSpilled, isConflict bool
+	}{
+		"headerless":         {earlier: headerless, first: numbered},
+		"spilled headerless": {earlier: headerless, first: numbered, isSpilled: true},
+		"numbered":           {earlier: numbered, first: numbered, isConflict: true},
+		"spilled numbered":   {earlier: numbered, first: numbered, isMarked: true, isSpilled: true, isConflict: true},
+		"source ID":          {earlier: Metadata{Sequence: 1}, first: Metadata{Sequence: 1}, isConflict: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t)
+			if testCase.isMarked {
+				cluster.raiseVersion()
+			}
+			cluster.mustSend(t, newTestBatch(testCase.earlier, "a", 0))
+			if testCase.isSpilled {
+				cluster.spillStreams(t)
+				cluster.flushAndRelease(t)
+				cluster.replaceLeader()
+			}
+			if !testCase.isMarked {
+				cluster.raiseVersion()
+			}
+			_, err := cluster.send(t, newTestBatch(testCase.first, "a", 1))
+			if (err != nil) != testCase.isConflict || err != nil && !model.HasCode(err, model.CodeConflict) {
+				t.Fatalf("error=%v, expected is_conflict=%t", err, testCase.isConflict)
+			}
+			if !testCase.isConflict {
+				cluster.mustSend(t, newTestBatch(headerless, "a", 2))
+				cluster.mustSend(t, newTestBatch(Metadata{Sequence: 2}, "a", 3))
+			}
+		})
+	}
+}

@@ -23,3 +23,13 @@ func TestNewUntimedBatchIsStoredBesideALostIndex(t *testing.T) {
 	_, err := cluster.send(t, newUntimedTestBatch("new"))
 	knownbugtest.ExpectFailure(t, "lost_index_refuses_untimed_batches", err)
 }
+
+func TestNewSenderWhoseBatchOvertakesItsFirstAfterAnUpgradeIsStored(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.mustSend(t, newTestBatch(Metadata{IsAnonymous: true}, "a", 0))
+	cluster.raiseVersion()
+	cluster.mustSend(t, newTestBatch(Metadata{IsAnonymous: true}, "a", 1))
+	_, _ = cluster.send(t, newTestBatch(Metadata{IsAnonymous: true, Sequence: 2}, "a", 3)) // It should get a gap error.
+	_, err := cluster.send(t, newTestBatch(Metadata{IsAnonymous: true, Sequence: 1}, "a", 2))
+	knownbugtest.ExpectFailure(t, "new_sender_continues_unmarked_stream", err)
+}

@@ -6,6 +6,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
+- [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
 - [A costlier customer and some declines are missed](investigation-misses-customers-and-declines.md)
@@ -17,10 +18,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [`irate` spikes when a process replaces another within one export interval](irate-spikes-at-short-overlap.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
+- [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
+- [A returned part of release 0.4.0 doubles resent forwarded logs](returned-part-of-old-release-doubles.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
@@ -490,6 +493,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A mask restarted an alert, or kept its incident open](mask-changes-identity-of-alert.md)
 - [A mask made a JSON body invalid](mask-makes-json-body-invalid.md)
 - [A masked label matched another series](mask-matches-other-series.md)
+- [A returned part doubled resent records whose source a rule had changed](masked-host-doubles-returned-part.md)
 - [A changed mask hid the stored rows of a resend](masked-retry-doubles.md)
 - [A masked series counted as a new one](masked-series-counts-twice.md)
 - [MCP's `get_trace` omitted a failed span](mcp-trace-omits-failed-span.md)
