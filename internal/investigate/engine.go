@@ -96,6 +96,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		overviewStep.register(e)
 		traceRead.register(e)
 		contrastRead.register(e)
+		answeredCallsRead.register(e)
 		queryRead.register(e)
 		callsRead.register(e)
 		tenantSizeRead.register(e)

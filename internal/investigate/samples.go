@@ -3,6 +3,7 @@ package investigate
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -90,13 +91,44 @@ func (a *contrastStage) contrastReceivers(ctx context.Context, candidate *locali
 		return attribution.Contrast{}, err
 	}
 	faultNanos := min(windows.Baseline.End, a.scope.GetOnsetBounds(candidate.GetSymptom()).Start-candidate.CallPaths[0].Example.Duration)
+	listCalls := sync.OnceValues(func() (localize.AnsweredCalls, error) {
+		services := candidate.CallPaths[0].ListServices()
+		traceRequest, _ := a.scope.BuildTraceRequest(&localize.Group{Services: services})
+		task := answeredCallsTask{a.selectTraces(services, windows, traceSampleSize), traceRequest, candidate.Service}
+		return answeredCallsRead.runOnOwner(ctx, a.reader, services[0], task)
+	})
+	totalRates := map[any]float64{} // The requests per nanosecond that have each attribute.
+	for _, row := range rows[0] {
+		totalRates[row.Group[0]] += row.Values[0] / float64(windows.Baseline.End-windows.Baseline.Start)
+	}
 	var baseline []query.Row
 	for _, row := range rows[0] {
-		if !localize.IsDrained(row.Values[0], model.TimeRange{Start: windows.Baseline.Start, End: int64(row.Values[1])}, faultNanos) {
-			baseline = append(baseline, query.Row{Group: row.Group, Values: row.Values[:1]})
+		if active := (model.TimeRange{Start: windows.Baseline.Start, End: int64(row.Values[1])}); localize.IsDrained(row.Values[0], active, faultNanos) {
+			calls, err := listCalls()
+			if err != nil {
+				return attribution.Contrast{}, err
+			} else if !calls.HasLostSpans(row.Values[0], active, totalRates[row.Group[0]]) {
+				continue
+			}
 		}
+		baseline = append(baseline, query.Row{Group: row.Group, Values: row.Values[:1]})
 	}
 	return attribution.ContrastReceivers(candidate.Service, baseline, rows[1]), nil
+}
+
+// answeredCallsTask has other keys than sharedFaultTask, because its encoding is the key of its cached result.
+type answeredCallsTask struct {
+	Sample  sampleSelection       `cbor:"1,keyasint"`
+	Request localize.TraceRequest `cbor:"22,keyasint"`
+	Callee  string                `cbor:"23,keyasint"`
+}
+
+var answeredCallsRead = ownedRead[answeredCallsTask, localize.AnsweredCalls]{"investigate.answered_calls.1", reader.listAnsweredCalls}
+
+func (r reader) listAnsweredCalls(ctx context.Context, task answeredCallsTask) (cbor.RawMessage, error) {
+	return r.reduceSample(ctx, task.Sample, task, func(sample *callgraph.Sample) any {
+		return task.Request.ListAnsweredCalls(sample)[task.Callee]
+	})
 }
 
 // contrastSpans compares the spans of the origin of candidate, in a sample of the spans of services.

@@ -163,7 +163,7 @@ var sharedFaultRead = ownedRead[sharedFaultTask, []*infrastructure.Fault]{
 func (r reader) findSharedFaults(ctx context.Context, task sharedFaultTask) (cbor.RawMessage, error) {
 	return r.reduceSample(ctx, task.Sample, task, func(sample *callgraph.Sample) any {
 		var table infrastructure.Table
-		table.AddSpans(task.Request.LabelOwnDegradation(sample, task.Sample[1].Services, task.SlowNanos))
+		table.AddSpans(task.Request.LabelOwnDegradation(sample, task.Sample[1].Services, task.SlowNanos), task.Request.ListAnsweredCalls(sample))
 		return table.FindFaults()
 	})
 }

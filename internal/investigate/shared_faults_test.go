@@ -125,6 +125,55 @@ func TestAnalyzeKeepsASlowDatabaseApartFromContention(t *testing.T) {
 	checkCauses(t, data.analyze(t, Request{}), "mysql dependency map[]")
 }
 
+func TestADeadNodeIsBlamedIfItsLastSpansAreLost(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		services     []string
+		lastSpan     float64
+		isDrained    bool
+		sampledShare float64 // Of the spans of the callees.
+	}{
+		{[]string{"ledger", "tax"}, -490, false, 1},
+		{[]string{"ledger", "tax"}, -600, false, 1},
+		{[]string{"ledger", "tax"}, -600, true, 1},
+		{[]string{"ledger", "tax"}, -600, true, 0.8},
+		{[]string{"ledger"}, -490, false, 1},
+		{[]string{"ledger"}, -600, false, 1},
+		{[]string{"ledger"}, -600, true, 1},
+		{[]string{"ledger"}, -600, true, 0.8},
+	} {
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			for _, service := range testCase.services {
+				for seconds := range data.generateTimes(-2400, -1, 3) {
+					caller, callee := data.drawHop("gateway", 2, 0), data.drawHop(service, 4, 0)
+					hasFailed := seconds > -400 && callee.index == 0
+					if testCase.isDrained && seconds > testCase.lastSpan {
+						callee.index = 1 + data.IntN(3)
+					}
+					caller.name, caller.resource = "POST /"+service, blocktest.Row{"resource.k8s.node.name": "edge"}
+					callee.resource = blocktest.Row{"resource.k8s.node.name": fmt.Sprint("node-", callee.index)}
+					if !hasFailed && (callee.index > 0 || seconds < testCase.lastSpan) && data.Float64() < testCase.sampledShare {
+						data.addRequest(seconds, caller, callee)
+						continue
+					}
+					status := selectValue(hasFailed, 502, 200)
+					call := newHTTPSpan("POST", semconv.KindClient, status)
+					call["attr.peer.service"] = service
+					request := data.addSpan(caller.testInstance, nil, newHTTPSpan(caller.name, semconv.KindServer, status), seconds, seconds+0.04)
+					data.addSpan(caller.testInstance, request, call, seconds+0.01, seconds+0.03)
+				}
+			}
+			result := data.analyze(t, Request{})
+			causes := formatCauses(result)
+			if causes == "" || testCase.isDrained == (strings.Contains(causes, "node-0") || strings.Contains(causes, " host ")) {
+				t.Errorf("causes=%q, expected some, and the node among them: %t", causes, !testCase.isDrained)
+			}
+		})
+	}
+}
+
 func TestANodeIsBlamedOnlyIfItsRequestsEndWithTheOnset(t *testing.T) {
 	t.Parallel()
 	for _, testCase := range []struct {

@@ -313,6 +313,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The change of a healthy host was the trigger of another host's fault](investigation-change-of-healthy-host.md)
 - [A pause of chronic failures became their baseline](investigation-chronic-failures-with-pause.md)
 - [A host that had always failed hid a new one](investigation-chronic-host.md)
+- [A dead node counted as drained if its last spans were lost](investigation-dead-node-counts-as-drained.md)
 - [A dead node with few calls was a fault of all calls](investigation-dead-node-with-few-calls.md)
 - [no_anomaly for a tenant that had stopped](investigation-default-window-in-the-past.md)
 - [404 responses for deleted data were blamed on the caller](investigation-deleted-data.md)

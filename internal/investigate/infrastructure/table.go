@@ -124,8 +124,8 @@ func (t *Table) AddInstance(service string, attributes map[string]string, baseli
 	g.addRecords(ends{server: t.internInstance(service, attributes)}, current)
 }
 
-// AddSpans adds the spans of the baseline and of the current window.
-func (t *Table) AddSpans(windows [2][]localize.ResolvedSpan) {
+// AddSpans adds the spans of the baseline and of the current window. answeredCalls are those of the baseline by callee.
+func (t *Table) AddSpans(windows [2][]localize.ResolvedSpan, answeredCalls map[string]localize.AnsweredCalls) {
 	indexesByOrigin := map[*block.Origin]int{}
 	findInstance := func(span *callgraph.Span) int {
 		if span == nil {
@@ -165,7 +165,7 @@ func (t *Table) AddSpans(windows [2][]localize.ResolvedSpan) {
 		}
 	}
 	for _, g := range t.groups {
-		g.removeDrainedServers()
+		g.removeDrainedServers(answeredCalls[g.Callee])
 		g.assignLostCalls()
 	}
 }
@@ -199,7 +199,7 @@ func (g *group) isIdle(server int) bool {
 }
 
 // removeDrainedServers removes the idle servers that the clients had stopped calling before they lost a call.
-func (g *group) removeDrainedServers() {
+func (g *group) removeDrainedServers(calls localize.AnsweredCalls) {
 	var baseline model.TimeRange
 	for _, times := range g.baselineEnds {
 		baseline = baseline.Union(model.TimeRange{Start: slices.Min(times), End: slices.Max(times) + 1})
@@ -215,7 +215,8 @@ func (g *group) removeDrainedServers() {
 				lossNanos = min(lossNanos, endNanos)
 			}
 		}
-		return localize.IsDrained(float64(len(times)), active, lossNanos-g.lostNanos)
+		return localize.IsDrained(float64(len(times)), active, lossNanos-g.lostNanos) &&
+			!calls.HasLostSpans(float64(len(times)), active, g.baseline.Weight/float64(baseline.End-baseline.Start))
 	})
 }
 
