@@ -57,6 +57,8 @@ func newSignWindows(r reader, scope *localize.Scope, symptom *detect.Symptom) *s
 	s.onset = s.onset.Union(scope.Timeline.GetTimes(symptom.OnsetCells))
 	history := localize.RoundEnd(model.TimeRange{Start: start, End: onset - lead})
 	s.messageWindows = callgraph.Windows{Baseline: history, Current: model.TimeRange{Start: history.End, End: end}}
+	// Against expired records, every message would be rare.
+	s.messageWindows.Baseline.Start = min(max(history.Start, ceilTime(r.snapshot.RetainedFrom[model.Logs], minute)), history.End)
 	history.Start = max(start, history.End-historyNanos/2)
 	s.metricWindows = callgraph.Windows{Baseline: history, Current: model.TimeRange{Start: onset, End: end}}
 	return s
@@ -151,6 +153,9 @@ func (s *signReader) readMessages(ctx context.Context, signs *component.Signs) e
 
 // readServiceMessages returns the rare messages of services among the records that filters select.
 func (s *signReader) readServiceMessages(ctx context.Context, services []string, filters ...query.Filter) ([]component.Message, error) {
+	if s.messageWindows.Baseline.IsEmpty() {
+		return nil, nil
+	}
 	messages := make([][]component.Message, len(services))
 	err := admission.ForEach(ctx, len(services), readConcurrency, func(ctx context.Context, index int) error {
 		rareMessages, err := s.findRareMessages(ctx, services[index], filters, s.messageWindows.Baseline, s.messageWindows.Current)

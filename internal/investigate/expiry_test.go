@@ -131,3 +131,21 @@ func TestABaselineIsComparedByTheSignalsThatItRetains(t *testing.T) {
 		})
 	}
 }
+
+func TestASteadyLogIsNoEventAgainstItsExpiredHistory(t *testing.T) {
+	t.Parallel()
+	for _, retainedFrom := range []float64{-600, -780, -900, -1100} {
+		data, instance := newTelemetry(), testInstance{service: "payments"}
+		for seconds := -5400.0; seconds < 0; seconds += 0.5 {
+			if data.addRequest(seconds, data.drawHop("payments", 2, selectValue(seconds > -2400, 0.3, 0))); seconds > retainedFrom {
+				data.addLog(instance, seconds, "entry written", false)
+			}
+		}
+		snapshot := getTelemetrySnapshot()
+		snapshot.RetainedFrom[model.Logs] = convertSeconds(retainedFrom)
+		result, err := data.newEngine().Analyze(t.Context(), snapshot, Request{Current: newTestWindow(-480, 0), Baseline: newTestWindow(-4800, -3000)})
+		if err != nil || len(result.Causes) != 1 || strings.Contains(fmt.Sprint(result.Causes[0]), "like it around the onset") {
+			t.Errorf("retained_from=%g: summary=%q error=%v, expected one cause without a quoted log", retainedFrom, result.Summary, err)
+		}
+	}
+}

@@ -125,3 +125,16 @@ func TestKnownBugALoweredSettingIsALossWithoutOtherRequestCounts(t *testing.T) {
 	data.addGauge("max_rps", 0, 0, newStep(-600, 500, 10))
 	knownbugtest.ExpectFailure(t, "investigation_qualified_rate_gauge", compareCauses(data.analyze(t, Request{}), ""))
 }
+
+func TestKnownBugMicrometersMemoryPoolsShareALimit(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := -1799.0; seconds < 0; seconds += 15 {
+		for pool, values := range map[string][2]float64{"Metaspace": {newStep(-600, 1e8, 1.3e8)(seconds), -1}, "Code": {2e7, 1.2e8}} {
+			for index, name := range []string{"jvm_memory_used_bytes", "jvm_memory_max_bytes"} {
+				data.addRow(model.Metrics, testInstance{service: "payments"}, seconds, blocktest.Row{"name": name, "attr.id": pool, "value": values[index]})
+			}
+		}
+	}
+	knownbugtest.ExpectFailure(t, "investigation_memory_pools_share_a_limit", compareCauses(data.analyzeAt(t, 0, Request{}), ""))
+}

@@ -214,7 +214,20 @@ func TestEachQueueAndPoolIsComparedWithItself(t *testing.T) {
 			{use, "a", 3, 10}, {limit, "a", 10, 10}, {use, "b", 2, 2}, {limit, "b", 50, 50},
 		}},
 		"pool without a limit": {"db_name", "", []series{{use, "a", 3, 10}, {limit, "a", 0, 0}, {use, "b", 2, 2}, {limit, "b", 5, 5}}},
-		"memory without a limit": {"id", "", []series{
+		"full young generation": {"id", "", []series{
+			{heapUse, "PS Survivor Space", 5e6, 17e6}, {heapLimit, "PS Survivor Space", 17e6, 17e6}, {heapUse, "PS Old Gen", 1e8, 1e8}, {heapLimit, "PS Old Gen", 4e8, 4e8},
+		}},
+		"full young generation in OpenTelemetry": {"jvm.memory.pool.name", "", []series{
+			{"jvm.memory.used", "Eden Space", 5e6, 17e6}, {"jvm.memory.limit", "Eden Space", 17e6, 17e6},
+		}},
+		"full code heap": {"id", "", []series{
+			{heapUse, "CodeHeap", 2e6, 5.7e6}, {heapLimit, "CodeHeap", 5.8e6, 5.8e6}, {heapUse, "Classes", 1e7, 1e7}, {heapLimit, "Classes", 1e9, 1e9},
+		}},
+		"small rise beside other queues": {"queue", "", []series{{lag, "audit", 2, 80}, {lag, "pay", 20, 20}, {lag, "refund", 20, 20}}},
+		"full old generation": {"id", "payments resource map[]", []series{
+			{heapUse, "PS Survivor Space", 5e6, 5e6}, {heapLimit, "PS Survivor Space", 17e6, 17e6}, {heapUse, "PS Old Gen", 1e8, 3.97e8}, {heapLimit, "PS Old Gen", 4e8, 4e8},
+		}},
+		"memory without a limit": {"pool", "", []series{
 			{heapUse, "Metaspace", 1e8, 1.3e8}, {heapLimit, "Metaspace", -1, -1}, {heapUse, "Code", 2e7, 2e7}, {heapLimit, "Code", 1.2e8, 1.2e8},
 		}},
 	} {
@@ -225,6 +238,42 @@ func TestEachQueueAndPoolIsComparedWithItself(t *testing.T) {
 				for seconds := -1799.0; seconds < 0; seconds += 15 {
 					data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
 						blocktest.Row{"name": s.name, "attr." + testCase.key: s.member, "value": newStep(-600, s.before, s.after)(seconds)})
+				}
+			}
+			checkCauses(t, data.analyzeAt(t, 0, Request{}), testCase.expected)
+		})
+	}
+}
+
+func TestABacklogIsComparedWithTheOtherQueues(t *testing.T) {
+	t.Parallel()
+	// Each of the other queues has drained a burst of 1,500 messages, at its own time.
+	getBurstyLag := func(index int, seconds float64) float64 {
+		start := -3400 + 130*float64(index)
+		return selectValue(start < seconds && seconds < start+400, 1500.0, 3)
+	}
+	for name, testCase := range map[string]struct {
+		getLag   func(seconds float64) float64 // A negative result omits the point.
+		expected string
+	}{
+		"new series with a backlog": {newStep(-600, -1, 3e4), paymentsCause},
+		"new series without one":    {newStep(-600, -1, 3), ""},
+		"usual burst":               {newStep(-400, 3, 900), ""},
+		"greater backlog":           {newStep(-400, 3, 3e4), paymentsCause},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := newTelemetry()
+			addPoint := func(topic string, seconds, value float64) {
+				data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
+					blocktest.Row{"name": "kafka_consumergroup_lag", "attr.topic": topic, "value": value})
+			}
+			for seconds := -3599.0; seconds < 0; seconds += 15 {
+				for index := range 20 {
+					addPoint(fmt.Sprint("topic-", index), seconds, getBurstyLag(index, seconds))
+				}
+				if lag := testCase.getLag(seconds); lag >= 0 {
+					addPoint("refund", seconds, lag)
 				}
 			}
 			checkCauses(t, data.analyzeAt(t, 0, Request{}), testCase.expected)

@@ -72,20 +72,25 @@ func measureSpanRate(timeline *changepoint.Timeline, cells []summary.SpanCell, i
 }
 
 // measureRemainingDemand returns the share of the requests in rollups that remain during loss, at most 1. It is the least
-// share of all requests, and of each operation that is frequent enough to have made half of the lost calls.
+// share of all requests, and of each operation that is frequent enough to have made half of the lost calls. An operation
+// has lost no more requests than all together, because a release can rename it.
 func measureRemainingDemand(timeline *changepoint.Timeline, rollups *summary.Summary, loss *detect.Symptom) float64 {
-	share, totalBaseline, totalCurrent := 1.0, 0.0, 0.0
+	var total callRates
+	var frequent []callRates
 	for _, operation := range rollups.Operations {
 		if operation.Role != semconv.RoleEntry || semconv.IsProbe(operation.Name) {
 			continue
 		}
 		baseline, current := measureSpanRate(timeline, operation.Cells, loss.BaselineCells), measureSpanRate(timeline, operation.Cells, loss.Cells)
-		if totalBaseline, totalCurrent = totalBaseline+baseline, totalCurrent+current; 2*baseline > loss.Baseline-loss.Current {
-			share = min(share, current/baseline)
+		if total.baseline, total.current = total.baseline+baseline, total.current+current; 2*baseline > loss.Baseline-loss.Current {
+			frequent = append(frequent, callRates{baseline: baseline, current: current})
 		}
 	}
-	if totalBaseline > 0 {
-		share = min(share, totalCurrent/totalBaseline)
+	share := 1.0
+	for _, rates := range append(frequent, total) {
+		if rates.baseline > 0 {
+			share = min(share, 1-min(rates.baseline-rates.current, total.baseline-total.current)/rates.baseline)
+		}
 	}
 	return share
 }

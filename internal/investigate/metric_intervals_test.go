@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -247,6 +250,38 @@ func TestScrapePhasesOfUnequalHostsAreNoChange(t *testing.T) {
 				if result := data.analyzeAt(t, 0, Request{}); result.Verdict != report.VerdictNoAnomaly {
 					t.Errorf("name=%s interval=%g phase=%g: summary=%q, expected no_anomaly", name, interval, phase, result.Summary)
 				}
+			}
+		}
+	}
+}
+
+func TestALossInTheFirstPointsAfterAnOutageOfTheScraperForbidsNoAnomaly(t *testing.T) {
+	t.Parallel()
+	for _, gapEnd := range []float64{-45, -55, -65, -80} {
+		for _, laterRate := range []float64{1, 10} {
+			data := newTelemetry()
+			for index := range 4 {
+				for total, seconds := 0.0, -3600+7*float64(index); seconds < 0; seconds += 30 {
+					if total += 30 * newStep(gapEnd, 10, laterRate)(seconds); seconds <= -900 || seconds >= gapEnd {
+						data.addRow(model.Metrics, testInstance{service: "payments", index: index}, seconds, blocktest.Row{
+							"name": "http_requests_total", "kind": block.Sum, "temporality": block.Cumulative, "monotonic": true, "value": total,
+						})
+					}
+				}
+			}
+			engine := data.newEngine()
+			engine.GetCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error) {
+				return []coverage.Coverage{{
+					Service: "payments", Signal: model.Metrics, Status: coverage.StatusNotYetDue, TimelyCount: 4,
+					CoveredThrough: convertSeconds(-115), DeliveredThrough: convertSeconds(-30),
+				}}, nil
+			}
+			result, err := engine.Analyze(t.Context(), getTelemetrySnapshot(), Request{})
+			if err != nil {
+				t.Fatal(err)
+			} else if (result.Verdict == report.VerdictNoAnomaly) != (laterRate == 10) {
+				t.Errorf("gap_end=%g later_rate=%g: verdict=%s summary=%q, expected no_anomaly only without a loss",
+					gapEnd, laterRate, result.Verdict, result.Summary)
 			}
 		}
 	}

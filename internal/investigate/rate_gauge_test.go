@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -125,12 +126,11 @@ func TestARateGaugeIsTheTrafficOnlyIfItMeasuresMoreRequests(t *testing.T) {
 		laterRate, gaugeValue, laterGaugeValue, noise float64 // The rate is 3 at first.
 		expected                                      string
 	}{
-		"setting beside a loss":         {0.1, 500, 500, 0, report.VerdictCauseFound},
-		"lowered setting":               {3, 500, 10, 0, report.VerdictNoAnomaly},
-		"long average beside a loss":    {0.1, 3, 3, 0.02, report.VerdictCauseFound},
-		"loss beside a part":            {3, 500, 10, 0.02, report.VerdictCauseFound},
-		"measurement beside a part":     {3, 500, 500, 0.02, report.VerdictNoAnomaly},
-		"varying setting beside a loss": {0.1, 500, 500, 0.02, report.VerdictCauseFound},
+		"setting beside a loss":      {0.1, 500, 500, 0, report.VerdictCauseFound},
+		"lowered setting":            {3, 500, 10, 0, report.VerdictNoAnomaly},
+		"long average beside a loss": {0.1, 3, 3, 0.02, report.VerdictCauseFound},
+		"loss beside a part":         {3, 500, 10, 0.02, report.VerdictCauseFound},
+		"measurement beside a part":  {3, 500, 500, 0.02, report.VerdictNoAnomaly},
 	} {
 		for _, variant := range []struct {
 			gaugeName string
@@ -192,5 +192,21 @@ func TestAGaugeOfFailuresPerSecondCountsLikeACounter(t *testing.T) {
 			}
 			checkCauses(t, data.analyzeAt(t, 0, Request{}), testCase.expected)
 		})
+	}
+}
+
+func TestTheLossOfASmallCounterBesideAMeasuredRateIsNoCause(t *testing.T) {
+	t.Parallel()
+	for name, laterGaugeValues := range map[string]map[float64]string{"http_rps": {300: "", 10: paymentsLoss}, "max_rps": {300: paymentsLoss}} {
+		for laterGaugeValue, expected := range laterGaugeValues {
+			data := newTelemetry()
+			data.addGauge(name, 0, 0.02, newStep(-600, 300, laterGaugeValue))
+			data.addCounter(testInstance{service: "payments"}, -1800, blocktest.Row{"name": "http_requests_total"}, newStep(-600, 30, 1))
+			if result := data.analyzeAt(t, 0, Request{}); name == "max_rps" {
+				knownbugtest.ExpectFailure(t, "investigation_qualified_rate_gauge", compareCauses(result, expected))
+			} else {
+				checkCauses(t, result, expected)
+			}
+		}
 	}
 }

@@ -88,3 +88,21 @@ func TestARolloutIsNotBlamedForTheLossOfItsOwnRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestAReleaseThatDropsItsCallsIsNamedIfItRenamesItsRoute(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-3600, -1, 3) {
+		hops := []testHop{data.drawHop("gateway", 2, 0), data.drawHop("shop", 6, 0), data.drawHop("ledger", 2, 0)}
+		if data.IntN(10) == 0 {
+			data.addRequest(seconds, data.drawHop("billing", 1, 0), hops[2])
+		}
+		if seconds > -700+60*float64(hops[1].index) {
+			hops[1].version, hops[1].name, hops = "v2", "POST /v2/pay", hops[:2]
+		}
+		data.addRequest(seconds, hops...)
+	}
+	if err := compareFirstCause(data.analyze(t, Request{}), "shop release"); err != nil {
+		t.Error(err)
+	}
+}

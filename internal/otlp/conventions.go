@@ -82,25 +82,22 @@ func (d *decoder) deriveSeverityNumber(severityText []byte, body *scalar) int64 
 }
 
 func (d *decoder) findLevel(body *scalar) semconv.Level {
-	selector := semconv.LevelSelector{PrefersFirst: d.options.Version < 5}
 	for index := range d.attributes {
-		if field := &d.attributes[index]; field.value.valueType == block.String && semconv.IsLevelKey(field.key) &&
-			selector.AddField(field.key, 0, semconv.ParseLevel(d.removeColors(field.value.bytes))) {
-			break
+		if field := &d.attributes[index]; field.value.valueType == block.String && semconv.IsLevelKey(field.key) {
+			if level := semconv.ParseLevel(d.removeColors(field.value.bytes)); level != semconv.LevelUnknown {
+				return level
+			}
 		}
-	}
-	if selector.Level != semconv.LevelUnknown {
-		return selector.Level
 	}
 	if body.valueType == block.String {
-		return semconv.FindBodyLevel(d.removeColors(body.bytes), selector)
+		return semconv.FindBodyLevel(d.removeColors(body.bytes), d.options.Version >= 5)
 	}
 	for key, value := range body.toValue().Fields() {
-		if semconv.IsLevelKey(key) && (selector.AddField(key, 0, semconv.ParseLevel(d.removeColors(value.Bytes))) || selector.PrefersFirst) {
-			break
+		if semconv.IsLevelKey(key) {
+			return semconv.ParseLevel(d.removeColors(value.Bytes))
 		}
 	}
-	return selector.Level
+	return semconv.LevelUnknown
 }
 
 // removeColors is semconv.RemoveColors from decoder version 4. It overwrites d.scratch.

@@ -153,9 +153,9 @@ func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfal
 }
 
 // lacksFirstMetrics reports whether selector reads the metrics of a job that runs, and has sent only other signals. coverages
-// have no entry for those, unlike for its first logs.
+// have no entry for those, unlike for its first logs. The series of alerts come from rules, not from the job.
 func lacksFirstMetrics(selector rulefile.Selector, coverages []coverage.Coverage) (isRunning bool) {
-	if selector.Signal != model.Metrics {
+	if name := selector.GetRequiredValue(nameLabel); selector.Signal != model.Metrics || name == alertsMetric || name == activeTimeMetric {
 		return false
 	}
 	services := listSelectedServices(selector)

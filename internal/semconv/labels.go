@@ -40,7 +40,7 @@ var labelRoles = func() map[string]labelRole {
 		labelQuantile:  "quantile",
 		labelResource:  "resource",
 		labelQueue:     "queue queue_name topic consumergroup consumer_group group messaging.destination.name messaging.consumer.group.name",
-		labelLaterPool: "db_name id",
+		labelLaterPool: "db_name",
 		labelState: `state mode cpu.mode db.client.connection.state system.memory.state system.filesystem.state
 			nodejs.eventloop.state`,
 		labelPool: `pool pool.name db.client.connection.pool.name jvm.memory.pool.name area mountpoint
@@ -63,6 +63,9 @@ func getLabelRole(key string) labelRole {
 	return role
 }
 
+// IsQueueLabel reports whether the label key tells apart the backlogs of one metric.
+func IsQueueLabel(key string) bool { return labelRoles[key] == labelQueue }
+
 // KeepsLabel reports whether the label key changes what a series of m says about health. Series that differ only in
 // other labels can be added up.
 func (m Metric) KeepsLabel(key string) bool {
@@ -76,7 +79,7 @@ func (m Metric) KeepsLabel(key string) bool {
 	switch role := getLabelRole(key); role {
 	case labelQueue:
 		return m.Class == ClassLag && !m.HasLabelsOf050
-	case labelLaterPool: // The id of a container's own resource is its cgroup.
+	case labelLaterPool:
 		return m.Class == ClassResource && m.Pool != "" && !m.HasLabelsOf050
 	default:
 		return role != labelOther && (role >= labelState) == (m.Class == ClassResource)
@@ -88,7 +91,7 @@ type Series struct {
 	Metric
 	Outcome  Outcome // Of the requests that the series counts.
 	Peer     string  // The callee, if IsClient.
-	Member   string  // Which of several pools, queues or file systems the series describes.
+	Member   string  // Which of several pools or file systems the series describes.
 	IsUnused bool    // The series measures the idle, free or reclaimable part of a resource.
 }
 
@@ -96,6 +99,8 @@ var (
 	noErrorValues  = strings.Fields("none false 0 nil null ok no_error")
 	rejectionWords = strings.Fields("client_error rejected denied declined refused throttled invalid")
 	unusedStates   = strings.Fields("idle free available cached buffered buffers slab_reclaimable inactive reserved")
+	// youngGenerationWords name the memory pools that a generational collector fills by design.
+	youngGenerationWords = strings.Fields("eden survivor nursery young")
 )
 
 // AddLabel refines s by one label, and reports whether that label states the outcome of requests.
@@ -140,8 +145,11 @@ func (s *Series) AddLabel(key, value string) (isOutcome bool) {
 		s.IsUnused = slices.Contains(unusedStates, strings.ToLower(value)) ||
 			// Operating systems have many more states of memory, which they can mostly reclaim.
 			s.Resource == ResourceMemory && !strings.EqualFold(value, "used")
-	case labelPool, labelLaterPool, labelQueue:
+	case labelPool, labelLaterPool:
 		s.Member += value + "\x00"
+		if s.Resource == ResourceMemory && parseName(value).has(youngGenerationWords...) {
+			s.Measure = MeasureOther
+		}
 	case labelResource: // Of kube_pod_container_resource_limits.
 		if s.Measure == MeasureLimit && value == "cpu" {
 			s.Resource = ResourceCPU

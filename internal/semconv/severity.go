@@ -71,8 +71,8 @@ func ParseLevel(text []byte) Level {
 const maxSearchedBytes = 2048
 
 // FindBodyLevel reads a klog header, a level in the header of a text line, or a JSON or logfmt field. A level name in
-// the message itself, as in "no error found", is not a level. selector chooses among several fields.
-func FindBodyLevel(body []byte, selector LevelSelector) Level {
+// the message itself, as in "no error found", is not a level. See findFieldLevel for prefersOuterField.
+func FindBodyLevel(body []byte, prefersOuterField bool) Level {
 	body = body[:min(len(body), maxSearchedBytes)]
 	if len(body) > 0 && body[0] != '{' {
 		hasFields := bytes.IndexByte(body, '=') >= 0 || bytes.IndexByte(body, '{') >= 0
@@ -80,7 +80,7 @@ func FindBodyLevel(body []byte, selector LevelSelector) Level {
 			return level
 		}
 	}
-	return findFieldLevel(body, selector)
+	return findFieldLevel(body, prefersOuterField)
 }
 
 // findHeaderLevel returns the first level name in uppercase or in brackets among the words before any quoted text.
@@ -111,9 +111,11 @@ func findHeaderLevel(body []byte) Level {
 	return LevelUnknown
 }
 
-// findFieldLevel adds the fields with a level key to selector, and returns its Level. It ignores the contents of quoted values.
-func findFieldLevel(body []byte, selector LevelSelector) Level {
-	depth := 0
+// findFieldLevel returns the value of the first field with a level key. It ignores the contents of quoted values. With
+// prefersOuterField, a less nested field with the same key replaces it, because the first can be that of an alert in the record.
+func findFieldLevel(body []byte, prefersOuterField bool) (level Level) {
+	var levelKey []byte
+	var depth, levelDepth int
 	if len(body) > 0 && body[0] == '{' {
 		depth = -1
 	}
@@ -131,34 +133,16 @@ func findFieldLevel(body []byte, selector LevelSelector) Level {
 		}
 		if end < len(body) && body[end] == separator && IsLevelKey(key) {
 			value := bytes.TrimLeft(body[end+1:], `" `)
-			if selector.AddField(key, max(depth, 0), ParseLevel(value[:skipWord(value, 0)])) {
-				break
+			fieldLevel := ParseLevel(value[:skipWord(value, 0)])
+			if fieldLevel != LevelUnknown && (level == LevelUnknown || depth < levelDepth && bytes.Equal(key, levelKey)) {
+				if level, levelKey, levelDepth = fieldLevel, key, depth; depth <= 0 || !prefersOuterField {
+					break
+				}
 			}
 		}
 		start = max(end, start+1)
 	}
-	return selector.Level
-}
-
-// LevelSelector selects the level of a record among its fields. Others can describe the subject of the record, such as an alert.
-// The least nested one counts, then one whose key is not "severity", and then the first.
-type LevelSelector struct {
-	PrefersFirst bool // Selects the first field, as release 0.5.0 does.
-	Level        Level
-	rank         int
-}
-
-// AddField adds a field whose key satisfies IsLevelKey, and reports whether no further one can change s.Level.
-func (s *LevelSelector) AddField(key []byte, depth int, level Level) (isFinal bool) {
-	var storage [maxFoldedLength]byte
-	rank := 2 * depth
-	if string(foldName(&storage, key)) == "severity" {
-		rank++
-	}
-	if level != LevelUnknown && (s.Level == LevelUnknown || rank < s.rank) {
-		s.Level, s.rank = level, rank
-	}
-	return s.Level != LevelUnknown && (s.rank == 0 || s.PrefersFirst)
+	return level
 }
 
 // IsLevelKey reports whether key is one under which logging libraries write the level.

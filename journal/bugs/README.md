@@ -9,6 +9,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
+- [Micrometer's memory pools share one limit](investigation-memory-pools-share-a-limit.md)
 - [A costlier customer and some declines are missed](investigation-misses-customers-and-declines.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
@@ -57,6 +58,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
 - [A recurring stop of the requests is no cause](investigation-recurring-stop.md)
 - [`irate` of delta senders with different intervals was wrong](irate-of-senders-with-different-intervals.md)
+- [The severity of a log's subject was its level](level-of-subject-is-log-level.md)
 - [Listings merge series that a query separates](listing-merges-series.md)
 - [An accepted loss of objects left resends and compactions failing](lost-index-beside-surviving-parts.md)
 - [One lost batch index object refused every new stream](lost-index-refuses-new-streams.md)
@@ -358,6 +360,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Turning debug logs off was a cause](investigation-log-level-change.md)
 - [A long window diluted an outage, with and without the index](investigation-long-window-dilutes-outage.md)
 - [A loss after an outage of the scraper had a wrong rate and onset](investigation-loss-after-scrape-outage.md)
+- [A loss in the first points after an outage of the scraper gave no_anomaly](investigation-loss-in-first-points-after-outage.md)
 - [Lost requests were missed, and rates misstated, with a point every minute](investigation-loss-with-uneven-phases.md)
 - [The loss of a third of the requests was missed](investigation-lost-throughput.md)
 - [CPU contention is reported as a service's fault (open)](investigation-machine-contention.md)
@@ -378,7 +381,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Failing calls that name their peer only by a URL blame the caller](investigation-peer-named-by-url.md)
 - [Requests that had not ended were lost demand](investigation-pending-requests.md)
 - [Periodic backlogs and memory were causes](investigation-periodic-load.md)
+- [A new queue hid its backlog, and usual bursts were causes](investigation-queues-without-their-mean.md)
 - [An error flood of a quiet service gave no_anomaly](investigation-quiet-service-error-flood.md)
+- [A steady log was quoted as an event against its expired history](investigation-quotes-log-against-expired-history.md)
 - [Symptoms in raw records were searched in the last hour only](investigation-raw-reads-end-after-an-hour.md)
 - [A recent fault of one host gave `no_anomaly` among thousands of services](investigation-recent-fault-of-one-host.md)
 - [A service was slow after an outage that failed fast](investigation-recovered-service-is-slow.md)
@@ -387,6 +392,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The relapse of a skipped step was missed](investigation-relapse-of-skipped-step.md)
 - [A baseline that had the fault cleared its release](investigation-release-inside-baseline.md)
 - [A misdated onset blamed or cleared a release](investigation-release-onset-misdated.md)
+- [A release that dropped its calls was missed if it renamed its route](investigation-release-renames-route.md)
 - [A bad release was ruled out if its counters had a point every minute](investigation-release-with-minute-counters.md)
 - [Reports expired by the retention of `tenants.default`](investigation-report-expires-early.md)
 - [Report search and baseline charts](investigation-report-search-and-charts.md)
@@ -419,6 +425,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Figures contradicted the data](investigation-wrong-figures.md)
 - [Impact counts ignored counter resets and unequal sampling](investigation-wrong-impact-counts.md)
 - [One limit stands for all containers of a service](investigation-wrong-resource-limit.md)
+- [The young generation of a healthy JVM was a cause](investigation-young-generation.md)
 - [Investigations delayed the alerts of other tenants](investigations-starve-alert-rules.md)
 - [Jaeger's dependencies omitted a parent outside the range](jaeger-dependencies-omit-distant-parents.md)
 - [Sampled Jaeger dependencies differed between requests](jaeger-dependencies-vary-under-pin.md)
@@ -450,7 +457,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A shard leader without the catalog stored batches as at the oldest cluster version](leader-without-catalog-uses-oldest-version.md)
 - [A lease of 290 years expired in 1732](lease-overflows-expiry-time.md)
 - [Two checkers had been loosened after they failed](lenient-promise-checkers.md)
-- [The severity of a log's subject was its level](level-of-subject-is-log-level.md)
 - [An erasure with `--service` masked the alerts of other services](limited-erasure-masks-alerts-of-other-services.md)
 - [A limited erasure reset an unrelated alert](limited-erasure-resolves-unrelated-alert.md)
 - [The test of reservations failed once under load](live-heap-test-failed-under-load.md)
@@ -689,6 +695,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An edit of a rule resolved its firing alert](rule-edit-resolves-firing-alert.md)
 - [A rule did not wait for the first metrics of a known instance](rule-ignores-first-metrics.md)
 - [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
+- [A rule on `ALERTS` waited for the first metrics of its job](rule-waits-for-alerts-of-job.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
 - [A `running` fact made a healthy service lag for ever](running-fact-makes-healthy-service-lag.md)
 - [The status said safe beside a lost disk or a cut link](safe-beside-unqueried-node-or-cut-link.md)

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The fix for [releases that stop their calls](investigation-release-drops-calls.md) compared the caller's calls per second, whatever its own requests did.
 - **Fix.** The calls must have fallen beyond the caller's requests, and beyond those of each operation that is frequent enough to have made them.
 - **Test.** `TestARolloutIsNotBlamedForTheLossOfItsOwnRequests`, seen failing. `TestAReleaseThatStopsItsCallsIsBlamed` has the opposite.
-- **Cost.** A release that also renames its main operation is blamed only if the loss begins with its rollout.
+- **Cost.** If another frequent operation stops, a release is blamed only if the loss begins with its rollout.

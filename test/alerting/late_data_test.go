@@ -172,8 +172,8 @@ func TestRuleWaitsForTheFirstMetricsOfARunningService(t *testing.T) {
 	for _, job := range []string{"ledger", "cart", "tax"} {
 		content += fmt.Sprintf("- {name: %s, rules: [{alert: Absent, expr: \"absent(queue_depth{job='%[1]s'})\"}]}\n", job)
 	}
-	putRules(t, store, content)
-	waittest.WaitUntil(t, waitTimeout, "the groups of cart and tax have passed several evaluations", func() bool {
+	putRules(t, store, content+"- {name: alerts, rules: [{record: alert_count, expr: \"count(ALERTS{job='ledger', alertname='Other'})\"}]}\n")
+	waittest.WaitUntil(t, waitTimeout, "the groups other than ledger have passed several evaluations", func() bool {
 		groups, err := store.ListRuleGroups(t.Context())
 		evaluatedCount := 0
 		for _, group := range groups {
@@ -183,6 +183,6 @@ func TestRuleWaitsForTheFirstMetricsOfARunningService(t *testing.T) {
 				evaluatedCount++
 			}
 		}
-		return err == nil && evaluatedCount == 2
+		return err == nil && evaluatedCount == 3
 	})
 }

@@ -35,7 +35,11 @@ type reference struct {
 func (c *comparison) compareWindows() (limit Limit, change Change) {
 	current := c.Timeline.GetCurrent()
 	if c.Kind == detect.Throughput {
-		clear(c.Samples[c.Timeline.FindCell(current, c.DeliveredThrough[c.Signal]):])
+		// After a gap, the newest points can be the only ones of the window, so that nothing else shows it to be healthy.
+		delivered := changepoint.Interval{First: current.First, End: c.Timeline.FindCell(current, c.DeliveredThrough[c.Signal])}
+		if delivered.IsEmpty() || c.Samples.Sum(delivered).Weight > 0 {
+			clear(c.Samples[delivered.End:])
+		}
 	}
 	c.setSamples(c.Samples)
 	baseline := changepoint.Interval{End: current.First}

@@ -30,6 +30,12 @@ func ListBoundedSeries(timeline *changepoint.Timeline, rollups *summary.Summary)
 		case f.Class == semconv.ClassLag:
 			means, _ := d.buildMeans(f)
 			addSeries(detect.Lag, f.unit, means).MinRise = getMinLagRise(f)
+			queues, minRise := d.splitQueues(f)
+			for _, queue := range queues {
+				means, _ = d.buildMeans(queue)
+				series := addSeries(detect.Lag, f.unit, means)
+				series.Labels, series.MinRise = queue.labels, minRise
+			}
 		case f.IsClient:
 			continue
 		case f.Class == semconv.ClassTargets:

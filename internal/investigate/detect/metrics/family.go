@@ -17,7 +17,7 @@ import (
 )
 
 // family is the series of one metric that are tested together: they have the same peer, quantile, pool and state, and
-// any outcome. The _sum and _count series of a classic histogram are one family.
+// any outcome or queue. The _sum and _count series of a classic histogram are one family.
 type family struct {
 	*semconv.Series
 	name, unit    string
@@ -34,6 +34,7 @@ type family struct {
 
 type member struct {
 	*summary.Metric
+	meaning    *seriesMeaning
 	outcome    semconv.Outcome
 	statistic  semconv.Statistic
 	isObserved bool // Its events are MetricCell.Observations.
@@ -46,6 +47,7 @@ type seriesMeaning struct {
 	container   string
 	familyID    xxh3.Uint128 // Of familyName, the instrument, the unit and labels.
 	labels      []detect.Label
+	queueLabels []detect.Label // They are not among labels.
 	outcomeKeys []string
 }
 
@@ -61,6 +63,8 @@ var meanings = block.NewParseCache(16<<20, func(key []byte) *seriesMeaning {
 			meaning.container = label.Value
 			meaning.labels = slices.Clip(append(meaning.labels, detect.Label{Key: key, Value: label.Value, IsOfResource: field == "resource"}))
 		case !meaning.KeepsLabel(label.Key):
+		case semconv.IsQueueLabel(label.Key):
+			meaning.queueLabels = append(meaning.queueLabels, label)
 		case meaning.AddLabel(label.Key, label.Value):
 			meaning.outcomeKeys = append(meaning.outcomeKeys, label.Key)
 		default:
@@ -131,7 +135,7 @@ func (s *familyStorage) groupFamilies(series []summary.Metric) []*family {
 			f.addCells(metric.Cells)
 		}
 		isObserved := metric.Instrument == semconv.Distribution || meaning.Statistic == semconv.StatisticSum
-		f.members = append(f.members, member{metric, meaning.Outcome, meaning.Statistic, isObserved})
+		f.members = append(f.members, member{metric, meaning, meaning.Outcome, meaning.Statistic, isObserved})
 		for _, outcomeKey := range meaning.outcomeKeys {
 			if !slices.Contains(f.outcomeKeys, outcomeKey) {
 				f.outcomeKeys = append(f.outcomeKeys, outcomeKey)

@@ -29,7 +29,6 @@ type detector struct {
 	families       []*family
 	traffic        changepoint.Series // Requests per second, or nil.
 	trafficFamily  *family
-	requestCounter *family            // The counter or histogram with the most requests, or nil.
 	exposure       changepoint.Series // Of all families. It is nil until buildSparseRates needs it.
 	samples        changepoint.Series // The storage of the series.
 	symptoms       []detect.Symptom
@@ -90,10 +89,7 @@ func FindSymptomsInContext(
 	if !context.HasAllRequests || len(d.symptoms) > 0 {
 		d.detectLatency()
 		d.discountTimeouts()
-		// A gauge that varies can still be a limit or an average, so it never hides a loss in the counter.
-		if d.detectLostThroughput(d.trafficFamily); d.requestCounter != d.trafficFamily {
-			d.detectLostThroughput(d.requestCounter)
-		}
+		d.detectLostThroughput()
 	}
 	if !context.HasRequests {
 		d.detectSurge()
@@ -183,22 +179,17 @@ func (d *detector) sortSymptoms() []detect.Symptom {
 // resource, or several quantiles of one latency, change together.
 func (d *detector) payForSearch() {
 	type subject struct {
-		resource    semconv.ResourceKind
-		peer, queue string
-		isClient    bool
+		resource semconv.ResourceKind
+		peer     string
+		isClient bool
 	}
 	for index := range d.symptoms {
 		own := d.families[slices.IndexFunc(d.families, func(f *family) bool { return f.name == d.symptoms[index].Name })]
 		subjects := map[subject]bool{}
 		for _, f := range d.families {
-			if f.Class != own.Class {
-				continue
+			if f.Class == own.Class {
+				subjects[subject{f.Resource, f.Peer, f.IsClient}] = true
 			}
-			key := subject{resource: f.Resource, peer: f.Peer, isClient: f.IsClient}
-			if f.Class == semconv.ClassLag {
-				key.queue = f.Member
-			}
-			subjects[key] = true
 		}
 		d.symptoms[index].PayForSearch(len(subjects))
 	}

@@ -3,7 +3,6 @@ package metrics
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -229,12 +228,13 @@ func guessShareScale(maxValue, maxFraction float64) float64 {
 	return 1
 }
 
-// detectLostThroughput tests whether a third or more of the requests of f, which can be nil, have stopped.
-func (d *detector) detectLostThroughput(f *family) {
+// detectLostThroughput tests whether a third or more of the requests have stopped.
+func (d *detector) detectLostThroughput() {
+	f := d.trafficFamily
 	if f == nil {
 		return
 	}
-	rates := d.buildRates(f)
+	rates := d.traffic
 	shift := detect.DateLoss(d.timeline, d.scanPoints(f, rates, detect.LossTest, true))
 	if !shift.IsSignificant() && !shift.CanBeChronic || !d.timeline.IsLasting(&shift) {
 		return
@@ -257,31 +257,6 @@ func (d *detector) detectLostThroughput(f *family) {
 	}
 	// Against a distant baseline, a lower rate that is not zero can be the time of day.
 	symptom.NeedsOnset = !shift.HasOnset && shift.Current > 0 && (symptom.IsPartialLoss() || !d.timeline.IsSameTimeOfDay())
-}
-
-// getMinLagRise returns the least rise of the backlog f that matters, in its unit.
-func getMinLagRise(f *family) float64 {
-	const minAddedMessages, minAddedSeconds = 50, 5
-	if f.IsTime {
-		return minAddedSeconds / f.Scale
-	}
-	return minAddedMessages
-}
-
-func (d *detector) detectLag(f *family) {
-	test := changepoint.Test{MinRatio: detect.RateRatio, MinDifference: getMinLagRise(f),
-		BurstFactor: detect.LongBurstFactor}
-	means, measure := d.buildMeans(f)
-	// A fault can have lasted for all of a short history, so only a longer one shows that large stalls are usual.
-	const minScheduleAge = 2 * time.Hour
-	all := changepoint.Interval{End: len(means)}
-	if means.CountCells(changepoint.Interval{End: d.timeline.FindCell(all, d.timeline.GetTimes(all).End-int64(minScheduleAge))}) == 0 &&
-		d.timeline.IsOpen {
-		test.RecurrenceEvidence = detect.FailureTest.RecurrenceEvidence + changepoint.TailIndex
-	}
-	if shift := d.scan(f, means, test); shift.IsSignificant() || shift.CanBeChronic {
-		d.addSymptom(f, detect.Lag, shift, measure, means)
-	}
 }
 
 // detectSurge adds a rise of the requests, which is only an observation.

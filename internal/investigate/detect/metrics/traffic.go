@@ -18,12 +18,12 @@ func FindTraffic(timeline *changepoint.Timeline, rollups *summary.Summary) chang
 	return slices.Clone(d.traffic)
 }
 
-// selectTraffic sets d.requestCounter, d.trafficFamily and d.traffic. The traffic is the counter with the most requests,
+// selectTraffic sets d.trafficFamily and d.traffic. The traffic is the counter with the most requests,
 // unless a gauge shows that to have under half of them. A fallback rate is selected only if nothing else has any.
 func (d *detector) selectTraffic() {
 	counter, counterCount := d.findBusiestFamily(func(f *family) bool { return f.Instrument != semconv.Gauge })
 	gauge, gaugeCount := d.findBusiestFamily(func(f *family) bool { return f.Instrument == semconv.Gauge && !d.isFallbackRate(f) })
-	d.requestCounter, d.trafficFamily = counter, counter
+	d.trafficFamily = counter
 	if gaugeCount > 2*counterCount {
 		d.trafficFamily = gauge
 	} else if counter == nil {

@@ -1,0 +1,10 @@
+# The young generation of a healthy JVM was a cause
+
+Status: fixed
+
+- **Found by** an independent model tester.
+- **Symptom.** A full survivor space, or Eden just before its collection, exhausted a resource at 0.98.
+- **Cause.** Each pool was compared with its own maximum: by Micrometer's `id` since [an earlier fix](investigation-sum-of-queues-and-pools.md), and by `pool` or `jvm.memory.pool.name` in 0.5.0 too.
+- **Fix.** The label `id` is [no longer kept](investigation-memory-pools-share-a-limit.md). A pool that is named as a young generation is no use of a limit.
+- **Test.** `TestEachQueueAndPoolIsComparedWithItself`, seen failing.
+- **Cost.** None.
