@@ -42,7 +42,6 @@ The check against all 174 promises found 24 to hold and 4 broken by one bug, whi
 
 Leads that nobody has reproduced or listed:
 
-- Of 299 random workloads with a full container, one gave `no_anomaly` in each of two runs. Both had one pod at its CPU limit after a rollout.
 - A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
 - The status said safe about 0.5 s after a voter was added, before a double fault.
 - A merge that divides an origin's rows, and the loss of one output, may double the resend of logs with times in milliseconds.

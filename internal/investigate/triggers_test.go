@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -112,23 +113,40 @@ func TestAnalyzeStatesThatTheLogsOfAToolAreLate(t *testing.T) {
 	}
 }
 
+// analyzeChangeBesideBadHost records a change of host just before payments-1, one of 4 hosts, begins to fail.
+func analyzeChangeBesideBadHost(t *testing.T, host string) *report.Result {
+	t.Helper()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1800, -1, 2) {
+		hop := data.drawHop("payments", 4, 0.002)
+		if seconds > -600 && hop.index == 1 && data.IntN(5) > 0 {
+			hop.status = 500
+		}
+		data.addRequest(seconds, hop)
+	}
+	data.addRow(model.Logs, testInstance{service: "epochstore-changes"}, -605, blocktest.Row{
+		"body": "raise the timeout", "attr." + semconv.ChangeKindKey: "configuration", "attr." + semconv.ChangeIDKey: "c1",
+		"attr." + semconv.ChangeServicesKey: "payments", "attr." + semconv.ChangeHostsKey: host,
+	})
+	return data.analyze(t, Request{})
+}
+
 func TestAChangeThatIsRecordedForAHealthyHostIsNoTrigger(t *testing.T) {
 	t.Parallel()
 	for host, expectedTriggerCount := range map[string]int{"payments-1": 1, "payments-2": 0} {
-		data := newTelemetry()
-		for seconds := range data.generateTimes(-1800, -1, 2) {
-			hop := data.drawHop("payments", 4, 0.002)
-			if seconds > -600 && hop.index == 1 && data.IntN(5) > 0 {
-				hop.status = 500
-			}
-			data.addRequest(seconds, hop)
-		}
-		data.addRow(model.Logs, testInstance{service: "epochstore-changes"}, -605, blocktest.Row{
-			"body": "raise the timeout", "attr." + semconv.ChangeKindKey: "configuration", "attr." + semconv.ChangeIDKey: "c1",
-			"attr." + semconv.ChangeServicesKey: "payments", "attr." + semconv.ChangeHostsKey: host,
-		})
-		if result := data.analyze(t, Request{}); len(result.Causes) != 1 || len(result.Causes[0].Triggers) != expectedTriggerCount {
+		if result := analyzeChangeBesideBadHost(t, host); len(result.Causes) != 1 || len(result.Causes[0].Triggers) != expectedTriggerCount {
 			t.Errorf("host=%s: summary=%q, expected one cause with trigger_count=%d", host, result.Summary, expectedTriggerCount)
 		}
 	}
+}
+
+func TestKnownBugAChangeOfAHostWithoutSpansIsATrigger(t *testing.T) {
+	t.Parallel()
+	var err error
+	if result := analyzeChangeBesideBadHost(t, "payments-9"); len(result.Causes) != 1 {
+		t.Fatalf("summary=%q, expected one cause", result.Summary)
+	} else if len(result.Causes[0].Triggers) > 0 {
+		err = fmt.Errorf("summary=%q, expected no trigger", result.Summary)
+	}
+	knownbugtest.ExpectFailure(t, "investigation_change_of_host_without_spans", err)
 }

@@ -8,6 +8,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
+- [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
+- [One pod at its CPU limit is missed after a rollout](investigation-cpu-limit-after-rollout.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
 - [Micrometer's memory pools share one limit](investigation-memory-pools-share-a-limit.md)
 - [A costlier customer and some declines are missed](investigation-misses-customers-and-declines.md)
@@ -50,7 +52,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
 - [Completely full disks need an operator](full-disks-need-operator.md)
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
-- [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
+- [The change of a host without spans is the trigger of another host's fault](investigation-change-of-host-without-spans.md)
 - [A finished rollout was the cause](investigation-draining-instances.md)
 - [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
 - [Wrong answers of investigations that remain](investigation-open-findings.md)
