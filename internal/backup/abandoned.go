@@ -180,6 +180,9 @@ func (s *Service) retainAbandonedBackup(
 			return nil, err
 		}
 	}
+	if own.data == nil && s.isAbandonedByRecovery(abandoned) { // The pending restore point can have the first new object.
+		return retainedFiles, nil
+	}
 	for index := range abandoned.parts {
 		delete(isOnlyOwn, bucket.GetObjectID(&abandoned.parts[index]))
 	}
@@ -192,19 +195,25 @@ func (s *Service) retainAbandonedBackup(
 		"after this cluster's first new object, only its copy with key=%s remains", key, abandonedKeyPrefix+key)
 }
 
+// isAbandonedByRecovery reports whether abandoned lists an object of the commands that a recovery has given up.
+func (s *Service) isAbandonedByRecovery(abandoned *source) bool {
+	state := s.catalog.State()
+	return slices.ContainsFunc(abandoned.parts, func(entry catalog.Part) bool {
+		return state.IsCopyOfLostCommand(bucket.GetObjectID(&entry))
+	})
+}
+
 // recordRollback states the time since ownPoint as a loss, unless a recovery, which states its own, has abandoned the
 // backup. ownPoint can be nil.
 func (s *Service) recordRollback(ctx context.Context, abandoned *source, ownPoint *catalog.RestorePoint) error {
 	state := s.catalog.State()
-	if state.GetClusterVersion() < model.Version060 {
+	if state.GetClusterVersion() < model.Version060 || s.isAbandonedByRecovery(abandoned) {
 		return nil
 	}
 	rollback := catalog.Rollback{Key: abandonedKeyPrefix + abandoned.getNewest().getKey(), LostSince: math.MaxInt64}
 	for index := range abandoned.parts {
 		entry := &abandoned.parts[index]
-		if id := bucket.GetObjectID(entry); state.IsCopyOfLostCommand(id) {
-			return nil
-		} else if entry.HasObject() && !state.HasCopy(id) && !entry.Times.IsEmpty() {
+		if entry.HasObject() && !state.HasCopy(bucket.GetObjectID(entry)) && !entry.Times.IsEmpty() {
 			rollback.LostSince = min(rollback.LostSince, entry.Times.Start)
 		}
 	}

@@ -43,6 +43,39 @@ func TestFirstBackupAfterARecoveryFencesTheLostNodes(t *testing.T) {
 	}
 }
 
+func TestBackupAfterARecoveryAwaitsTheUploadOfNewerBatches(t *testing.T) {
+	for name, isRecovered := range map[string]bool{"recovery": true, "old data directories": false} {
+		t.Run(name, func(t *testing.T) {
+			lost := newPointCluster(t, startReliableObjectStore(t), 1)
+			requireSuccess(t, lost.commit(catalog.Command{RegisterNode: &catalog.Node{
+				Peer: model.Peer{ID: 3, Address: "3"}, Name: "3", MaxVersion: model.MaxClusterVersion,
+			}}))
+			survivor := lost.partitionSecondNode()
+			for range 10 {
+				lost.uploadPart(lost.flushEntry())
+			}
+			requireSuccess(t, lost.Write(t.Context()))
+			if isRecovered {
+				requireSuccess(t, survivor.commit(catalog.Command{
+					Recover: &catalog.RecoverCommand{Nodes: []model.NodeID{3}, IsCatalogRecovered: true},
+				}))
+			}
+			request := pointRequest{isUrgent: true, requiresPoint: true}
+			err := survivor.writeFile(t.Context(), request)
+			if errors.Is(err, errPointPending) != isRecovered || model.HasCode(err, model.CodeConflict) == isRecovered {
+				t.Fatalf("error=%v, expected errPointPending after a recovery, and else code=%s", err, model.CodeConflict)
+			}
+			if isRecovered {
+				entry := survivor.flushEntry()
+				survivor.uploadPart(entry)
+				key := bucket.GetObjectKey(bucket.GetObjectID(survivor.state.GetPart(entry.ID)))
+				requireSuccess(t, survivor.objects.Put(t.Context(), key, []byte("rows")))
+				requireSuccess(t, survivor.writePoint(t.Context(), request))
+			}
+		})
+	}
+}
+
 // Lost nodes delete such objects for an erasure, or a day after their merge.
 func TestRecoveryGivesUpTheObjectsThatLostNodesHaveDeleted(t *testing.T) {
 	lost := newPointCluster(t, startReliableObjectStore(t), 1)

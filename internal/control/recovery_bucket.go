@@ -65,17 +65,23 @@ func (r *recoverer) prepareBucket(ctx context.Context, plan *recoveryPlan, mustF
 		}
 		return err
 	}
-	err := findLaterBackup()
-	if mustFence && (err == nil || findings.HasLaterBackup) {
+	fenceAndFindBackup := func() error {
 		timeout := bucketTimeout
 		if findings.HasLaterBackup {
 			timeout = runningNodeFenceTimeout
 		}
 		fenceContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		err = r.bucket.FenceNodes(fenceContext, state.GetCluster().ID, plan.command.Nodes, findings.HasLaterBackup)
-		if err == nil && findings.HasLaterBackup {
-			err = findLaterBackup()
+		if err := r.bucket.FenceNodes(fenceContext, state.GetCluster().ID, plan.command.Nodes, findings.HasLaterBackup); err != nil {
+			return err
+		}
+		return findLaterBackup()
+	}
+	err := findLaterBackup()
+	if hadLaterBackup := findings.HasLaterBackup; mustFence && (err == nil || hadLaterBackup) {
+		// A backup that first appears after the fence also needs the wait for the last changes of the lost nodes.
+		if err = fenceAndFindBackup(); err == nil && findings.HasLaterBackup && !hadLaterBackup {
+			err = fenceAndFindBackup()
 		}
 	}
 	if err != nil && !model.HasCode(err, model.CodeConflict) {

@@ -138,6 +138,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The audit dropped records on a healthy cluster](audit-drops-records-of-a-burst.md)
 - [A flipped bit in the audit spool invented a request](audit-spool-damage-alters-records.md)
 - [A merge with 14,040 cold outputs never committed](backfill-merge-never-commits.md)
+- [A backup just after a recovery advised a restore](backup-after-recovery-advises-restore.md)
 - [`admin backup` succeeded without a restore point](backup-succeeds-without-batches.md)
 - [The first node that got a bucket moved all old parts there](bucket-added-by-rolling-restart.md)
 - [A bucket outage made queries avoid healthy nodes](bucket-outage-marks-nodes-failed.md)
@@ -607,6 +608,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Protobuf records of another signal got a plain 200](records-of-another-signal-get-200.md)
 - [A stream could not skip its lost sequences after 10 minutes or a retirement](recovered-stream-cannot-skip.md)
 - [A recovery dropped a redaction rule and did not say so](recovery-drops-rules.md)
+- [A recovery missed a backup that appeared during its fencing](recovery-misses-backup-during-fence.md)
 - [A recovery stated a gap of days that it had not printed](recovery-states-unprinted-gap.md)
 - [A read of the redaction key was not audited](redaction-key-read-is-not-audited.md)
 - [A pair of Prometheus servers gave dips and unequal counts](redundant-servers-wrong-answers.md)
