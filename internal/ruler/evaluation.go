@@ -143,6 +143,7 @@ func (e *evaluation) computeAlerts(ctx context.Context, rule *rulefile.Rule, ear
 	if err != nil {
 		return next, err
 	}
+	removeMaskedProjections(maskers, active)
 	for _, current := range active {
 		current.Fingerprints = []uint32{e.ComputeFingerprint(current.Labels)}
 	}

@@ -52,3 +52,14 @@ func TestProjectionAppliesOnlyOnceItsRecordsCanHaveExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestProjectionKeepsNoAlertWithAnErasedValue(t *testing.T) {
+	masker, _ := redact.Compile([]redact.Rule{{Attribute: "email"}}, []byte("key"))
+	erased := map[string]string{"email": "a@example.com"}
+	active := map[string]*alert{
+		"projected": {Labels: erased, LastTrueAt: 1}, "queried": {Labels: erased}, "unrelated": {Labels: map[string]string{"job": "a"}, LastTrueAt: 1},
+	}
+	if removeMaskedProjections([]*redact.Masker{masker}, active); len(active) != 2 || active["projected"] != nil || erased["email"] != "a@example.com" {
+		t.Errorf("active=%v and labels=%v, expected only the projected alert to be removed", active, erased)
+	}
+}
