@@ -161,3 +161,19 @@ Another independent model reviewer read the later changes of tests, through da85
 | P21 and P71 | A new cluster waits for its bucket, and `admin backup` for uploads. | The changelog states both. |
 
 The other changes were as strict, or belong to fixes that were undone and are listed.
+
+### Third review
+
+Another independent model reviewer read the changes of tests and documents after 1b66d206, and ran the inputs of deleted expected failures again. No fault test's limits, timing or seed had changed.
+
+| Test or promise | Finding | Action |
+|---|---|---|
+| `TestANodeIsBlamedOnlyIfItsRequestsEndWithTheOnset` | 10% of failures had replaced 8%, which gives `no_anomaly`. | It is [an open bug](bugs/pause-ends-sparse-failures.md). |
+| `TestValueThatATemplateHasCutIsMasked` | It was deleted as fixed, but the fix needs a quoted line, which its input lacked. | The [rest](bugs/template-keeps-words-of-value.md) is a known issue again. |
+| `TestRecordedLabelThatEqualsNoCollectedValueIsMaskedOrReported` | Its expired source was a metric, and the fix covers only logs. Two other inputs had rows that their rules cannot read. | The first is [an expected failure](bugs/deleted-rule-keeps-unmatched-copy.md) again. |
+| `internal/tier/mover` | The deleted tests of returning parts were the only ones with restored rows. | `TestRestoredPartReturnsWithoutARowOfANewIdentity` |
+| `session_ravi@example.com` | It was masked, and is now kept as a longer address. | None: the erasure ends `incomplete`, which is tested. |
+| `TestCorruptLogBesideADownVoterStopsNoGroupOfFive` | It also corrupts a header, because a peer now restores the data. | None: as strict. |
+| `TestRepeatOfACanceledErasureReportsTheMatchesThatAlertsKeep` | It relied on the pin of an asynchronous investigation. | It creates a snapshot. |
+| `TestExpiryChangesNoAlertOnAPresence` | After a delay of 7 s, the sender could stop before an evaluation had read a recent sample. | It waits for such an evaluation. |
+| P3, P163, P165 | `compare` gets 410 under a snapshot of 0.5.0. Without the catalog, senders' tokens get 503, and a node that stops loses the text of audit records. | The upgrade steps state all three. |

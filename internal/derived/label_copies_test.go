@@ -151,3 +151,15 @@ func TestShortNumberOfADeletedRuleIsReported(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "deleted_rule_keeps_unmatched_copy", violation)
 }
+
+// The range of the rule lets its sample outlive the point that has the value.
+func TestCopyFromExpiredMetricsIsMaskedOrReported(t *testing.T) {
+	masker := prepareResultMasker(t, emailRule, nil, "user.email="+erasedAddress,
+		newRecordingRule("r", `sum by (copy) (label_replace(last_over_time(m[7d]), "copy", "$1", "user_email", "(.*)"))`))
+	rows, counts := masker.MaskBlock(decodeSeries(t, ruleSource, encodeSeries(labelMap{"__name__": "r", "copy": "ravi@example.com"})))
+	var violation error
+	if counts.Changed == 0 && len(listReportedLabels(t, masker, rows, redact.CollectionGaps{}, labelMap{})) == 0 {
+		violation = errors.New("value=ravi@example.com is neither masked nor reported")
+	}
+	knownbugtest.ExpectFailure(t, "deleted_rule_keeps_unmatched_copy", violation)
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
+	"github.com/epochstore/epochstore/internal/logtemplate"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -31,4 +32,12 @@ func TestTruncatedTextWithoutAMatchIsKept(t *testing.T) {
 	const text = "could not reserve stock because the warehouse gateway closed the connection…"
 	maskedText := compileRules(t, redact.Rule{Pattern: `.*password.*`}).MaskProse(text)
 	knownbugtest.ExpectFailure(t, "truncation_masks_unmatched_text", checkAbsence(maskedText, redact.Mask))
+}
+
+func TestCutValueOfATemplateWithoutAQuotedLineIsMasked(t *testing.T) {
+	const value = "Asha Devi Rao"
+	template := logtemplate.Append(nil, []byte("the card of the customer with the following full name "+value))
+	document := fmt.Appendf(nil, `{"evidence":[{"field":"template","op":"=","value":%q}]}`, template)
+	maskedDocument, _ := compileRules(t, redact.Rule{Pattern: value}).MaskJSON(document)
+	knownbugtest.ExpectFailure(t, "template_keeps_words_of_value", checkAbsence(string(maskedDocument), "Asha"))
 }

@@ -22,6 +22,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
+- [A chance pause ends sparse failures](pause-ends-sparse-failures.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
@@ -84,6 +85,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A small stalled instance permits `no_anomaly`](small-stalled-instance-permits-no-anomaly.md)
 - [One stale answer of the bucket lost a backup or its objects](stale-read-releases-abandoned-backup.md)
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
+- [A log template kept some words of a masked value](template-keeps-words-of-value.md)
 - [A pair of servers with the label `replica` counts twice](thanos-replica-counts-twice.md)
 - [Two old disks beside a down voter lose batches](two-old-disks-beside-down-voter.md)
 - [An erased value was masked inside the values of other people](value-is-masked-inside-another.md)
@@ -755,7 +757,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A Go `Stream` of a host with an unusual name lost its source](stream-of-non-ascii-host.md)
 - [Suspected losses that did not occur](suspected-storage-losses.md)
 - [A table printed the aggregate in the group's column](table-mixes-group-and-aggregate.md)
-- [A log template kept some words of a masked value](template-keeps-words-of-value.md)
 - [Log text could reverse its line in a terminal or a report](text-reverses-its-line.md)
 - [The store's own refusals counted as the senders' silence](throttled-collector-completes-windows.md)
 - [Lost objects stopped all cold writes and backups](tiers-lost-objects-block-cold-tier.md)

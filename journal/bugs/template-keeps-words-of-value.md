@@ -1,6 +1,6 @@
 # A log template kept some words of a masked value
 
-Status: fixed
+Status: limit
 
 **Found by** the developers, by reading.
 
@@ -17,3 +17,4 @@ A redaction rule scans no stored row. So a full template of a report, which its 
 **Cost.** None. A template stays if it ends at a line break, or if its report quotes no line with the value.
 
 **Test.** `TestErasureCollectsATemplateThatHasCutItsValue`, and for a rule `TestRuleMasksTheWordsOfAValueThatATemplateHasCut`, which failed without the fix.
+`TestCutValueOfATemplateWithoutAQuotedLineIsMasked` is an expected failure.

@@ -106,6 +106,7 @@ func TestExpiryChangesNoAlertOnAPresence(t *testing.T) {
   - {alert: RecentlyPresent, expr: "count_over_time(backups[50s]) > 0"}
   - {alert: RecentlyAbsent, expr: "absent_over_time(backups[50s])"}
   - {alert: NeverPresent, expr: "absent_over_time(restores[1d])"}
+  - {alert: Current, expr: "count_over_time(backups[9s]) > 0"}
 `
 	// The sender continues with other metrics, so that no late origin holds an alert.
 	writeUntil := func(description string, names []string, isDone func() bool) {
@@ -118,8 +119,10 @@ func TestExpiryChangesNoAlertOnAPresence(t *testing.T) {
 	withBackups, withoutBackups := []string{"up", "backups"}, []string{"up"}
 	writeUntil("a sample is readable", withBackups, func() bool { return hasResult(t, store, "backups") })
 	putRules(t, store, rules)
+	// An evaluation remembers only samples of the last half of the retention. Current proves that one has read such a sample.
 	writeUntil("the alerts fire", withBackups, func() bool {
-		return hasAlert("RecentlyPresent", commonmodel.AlertFiring) && hasAlert("NeverPresent", commonmodel.AlertFiring)
+		return hasAlert("RecentlyPresent", commonmodel.AlertFiring) && hasAlert("NeverPresent", commonmodel.AlertFiring) &&
+			hasAlert("Current", commonmodel.AlertFiring)
 	})
 	writeUntil("the samples have expired", withoutBackups, func() bool { return !hasResult(t, store, "count_over_time(backups[1d])") })
 	putRules(t, store, strings.Replace(rules, "> 0.5", "> 1e9", 1))
@@ -128,7 +131,7 @@ func TestExpiryChangesNoAlertOnAPresence(t *testing.T) {
 			hasAlert("RecentlyAbsent", commonmodel.AlertFiring)
 	})
 	for index, rule := range waitForEvaluation(t, store, time.Now())[0].Rules {
-		if expected := []int{1, 0, 0, 0, 1, 1}[index]; len(rule.Alerts) != expected || expected > 0 && len(rule.Alerts[0].WaitingFor) > 0 {
+		if expected := []int{1, 0, 0, 0, 1, 1, 0}[index]; len(rule.Alerts) != expected || expected > 0 && len(rule.Alerts[0].WaitingFor) > 0 {
 			t.Errorf("rule=%s has alerts=%+v, expected %d that wait for nothing", rule.Name, rule.Alerts, expected)
 		}
 	}

@@ -70,7 +70,9 @@ func TestRepeatOfACanceledErasureReportsTheMatchesThatAlertsKeep(t *testing.T) {
 	c := startCluster(t, startBucket(t))
 	c.sendTokens("kept", "kept", 1)
 	c.sendTokens("rows", "rows", 1)
-	c.sendAlert("kept0") // Its investigation pins the snapshot for which the first erasure waits.
+	c.sendAlert("kept0")
+	_, err := c.CreateSnapshot(t.Context()) // The first erasure waits for it, so the cancel precedes the masks of the alert.
+	requireSuccess(t, err)
 	startErasure := func(pattern string, revokesSnapshots bool) string {
 		erasure, err := c.StartErasure(t.Context(), client.ErasureRequest{
 			ErasureFilter: client.ErasureFilter{Tenant: "default", Services: []string{unnamedService}},
@@ -81,7 +83,7 @@ func TestRepeatOfACanceledErasureReportsTheMatchesThatAlertsKeep(t *testing.T) {
 	}
 	id := startErasure(`(kept|rows)\d`, false)
 	c.waitForErasure(id, "masked rows", func(erasure client.Erasure) bool { return erasure.MaskedRows == 2 })
-	_, err := c.CancelErasure(t.Context(), id)
+	_, err = c.CancelErasure(t.Context(), id)
 	requireSuccess(t, err)
 	keptID, rowsID := startErasure(`kept\d`, true), startErasure(`rows\d`, true)
 	c.waitForState(keptID, client.ErasureIncomplete)

@@ -344,3 +344,15 @@ func TestPartReturnsWithoutResentRowsThatAnOlderReleaseHasDecoded(t *testing.T) 
 	s.returnAfterResend(decodeRows(otlp.Options{Version: 1}), func() *block.Block { return decodeRows(otlp.Options{}) })
 	knownbugtest.ExpectFailure(t, "returned_part_of_old_release_doubles", s.checkRowCount(1))
 }
+
+func TestRestoredPartReturnsWithoutARowOfANewIdentity(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	restoreObject := s.loseObject(s.preventMerge(s.storeLines("ab"))) // A restore also sets the final level.
+	waittest.WaitForSuccess(t, waitTimeout, func() error {
+		_, err := s.nodes[1].store.FindStoredRows(t.Context(), s.buildLines("b"), tier.RowQuery{IsRestored: true})
+		return err
+	})
+	s.storeLines("b")
+	restoreObject()
+	s.waitForLines(0, "ab")
+}
