@@ -55,7 +55,14 @@ func (r *rowSearch) allowErasureKeys(texts maskableTexts) maskableTexts {
 func (s *seriesSearch) applyRules(rows *block.Block) []maskableTexts {
 	rows, _ = s.maskers.Current.MaskBlock(rows)
 	rows, _ = s.maskers.Former.MaskBlock(rows)
-	return listMaskableTexts(rows)
+	texts := listMaskableTexts(rows)
+	maskedServices := mapOrigins(rows, func(origin []byte) []byte { return block.ParseIdentity(block.GetOriginResource(origin)).Service })
+	for row, service := range maskedServices {
+		if hasMask(service) { // Ingest derives the service from the masked resource, but MaskBlock keeps it.
+			texts[row]["service"] = string(service)
+		}
+	}
+	return texts
 }
 
 // hashTexts omits block.ColumnExtra, as canEqual does.

@@ -508,6 +508,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A returned part doubled resent records whose source a rule had changed](masked-host-doubles-returned-part.md)
 - [A changed mask hid the stored rows of a resend](masked-retry-doubles.md)
 - [A masked series counted as a new one](masked-series-counts-twice.md)
+- [A returned part doubled resent points whose service a rule had masked](masked-service-doubles-returned-points.md)
 - [MCP's `get_trace` omitted a failed span](mcp-trace-omits-failed-span.md)
 - [An unreachable copy of a directory and its node registered in turn](members-unreachable-copy.md)
 - [The merge backlog grew without refusals](merge-backlog-grows-without-refusals.md)

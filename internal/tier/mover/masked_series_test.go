@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
@@ -84,5 +85,25 @@ func TestMatchWithAnErasedSeriesIsUnverifiedWithoutAnEqualPoint(t *testing.T) {
 		if err != nil || len(rows) != testCase.expectedCount || unverifiedCount != testCase.expectedUnverifiedCount {
 			t.Errorf("%+v: rows=%v unverified_count=%d error=%v", testCase, rows, unverifiedCount, err)
 		}
+	}
+}
+
+func TestSomePointsOfAGroupAreFoundAfterARuleHasMaskedTheirService(t *testing.T) {
+	c, pointTime := newScrapeCluster(t)
+	c.mustCommit(catalog.Command{SetRedaction: &catalog.SetRedactionCommand{
+		Tenant: "a", Rules: []redact.Rule{{Attribute: "service.name"}}, Key: redact.NewKey(),
+	}})
+	buildPoint := func(service, name string) blocktest.Row {
+		return blocktest.Row{"time": pointTime, "service": service, "name": name}
+	}
+	maskService := func(service string) string {
+		masked, _ := c.state.GetMasker("a").MaskBlock(blocktest.Build("a", model.Metrics, buildPoint(service, "x")))
+		return string(block.ParseIdentity(masked.GetOrigin(0).Resource).Service)
+	}
+	c.flush(0, blocktest.Build("a", model.Metrics, buildPoint(maskService("a"), "x"), buildPoint(maskService("b"), "y")))
+	searched := blocktest.Build("a", model.Metrics, buildPoint("a", "x"), buildPoint("a", "y"), buildPoint("a", "z"))
+	actual, err := c.nodes[0].store.FindStoredRows(t.Context(), searched, tier.RowQuery{AcceptsPartialGroups: true})
+	if expected := []uint32{0}; err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("rows=%v error=%v, expected %v", actual, err, expected)
 	}
 }
