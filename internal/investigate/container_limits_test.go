@@ -326,3 +326,57 @@ func TestOnePodAtItsCPULimitIsFound(t *testing.T) {
 		}
 	}
 }
+
+// analyzeLoweredCPULimit replaces 3 pods by ones with a quarter of their limit, of which the last reaches that. Each series has
+// a point every minute, from usePhase or limitPhase seconds after the start of its pod.
+func analyzeLoweredCPULimit(t *testing.T, usePhase, limitPhase float64) *report.Result {
+	t.Helper()
+	data := newTelemetry()
+	for pod := range 6 {
+		start, end, limit := -3600.0, -500+20*float64(pod%3), 2.0
+		if pod >= 3 {
+			start, end, limit = end-15, 0, 0.5
+		}
+		instance := testInstance{service: "payments", index: pod, resource: blocktest.Row{"attr.pod": fmt.Sprint(pod)}}
+		for total, seconds := 0.0, start+usePhase; seconds < end; seconds += 60 {
+			total += 60 * limit * selectValue(pod == 5 && seconds > -400, 0.985, 0.5)
+			data.addRow(model.Metrics, instance, seconds, blocktest.Row{
+				"name": "container_cpu_usage_seconds_total", "kind": block.Sum, "temporality": block.Cumulative, "monotonic": true, "value": total,
+			})
+		}
+		for seconds := start + limitPhase; seconds < min(end+30, 0); seconds += 60 {
+			data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "kube_pod_container_resource_limits", "attr.resource": "cpu", "value": limit})
+		}
+	}
+	return data.analyzeAt(t, 0, Request{})
+}
+
+func TestOnePodAtALoweredCPULimitIsFoundAtAnyPhase(t *testing.T) {
+	t.Parallel()
+	for _, usePhase := range []float64{0, 10, 30, 50} {
+		for _, limitPhase := range []float64{0, 25, 45} {
+			checkCauses(t, analyzeLoweredCPULimit(t, usePhase, limitPhase), "payments resource map[]")
+		}
+	}
+}
+
+func TestTheUseBeforeAFirstLimitHidesNoFullPod(t *testing.T) {
+	t.Parallel()
+	for laterShare, expected := range map[float64]string{0.985: "payments host map[host.name:payments-3]", 0.6: ""} {
+		data := newTelemetry()
+		for pod := range 4 {
+			start, end, instance := -3600.0, -1200+20*float64(pod%2), testInstance{service: "payments", index: pod}
+			if pod >= 2 {
+				start, end = end-15, 0
+			}
+			for seconds := start + 25; seconds < end; seconds += 60 {
+				use := selectValue(pod < 2, 0.6, 0.5*selectValue(pod == 3 && seconds > -200, laterShare, 0.5))
+				data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "container.cpu.usage", "unit": "{cpu}", "value": use})
+			}
+			for seconds := start; pod >= 2 && seconds < end; seconds += 10 {
+				data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "k8s.container.cpu_limit", "unit": "{cpu}", "value": 0.5})
+			}
+		}
+		checkCauses(t, data.analyzeAt(t, 0, Request{Service: "payments"}), expected)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
@@ -154,37 +153,6 @@ func TestKnownBugASmallSegmentIsMissedInALargeFleet(t *testing.T) {
 	data.addHealthyServices(480, -600)
 	checkCauses(t, data.analyze(t, Request{Service: "payments"}), expected)
 	knownbugtest.ExpectFailure(t, "investigation_small_segment_in_large_fleet", compareCauses(data.analyze(t, Request{}), expected))
-}
-
-// analyzeLoweredCPULimit replaces 3 pods by ones with a quarter of their limit, of which the last reaches that. Each series has
-// a point every minute, from usePhase or limitPhase seconds after the start of its pod.
-func analyzeLoweredCPULimit(t *testing.T, usePhase, limitPhase float64) *report.Result {
-	t.Helper()
-	data := newTelemetry()
-	for pod := range 6 {
-		start, end, limit := -3600.0, -500+20*float64(pod%3), 2.0
-		if pod >= 3 {
-			start, end, limit = end-15, 0, 0.5
-		}
-		instance := testInstance{service: "payments", index: pod, resource: blocktest.Row{"attr.pod": fmt.Sprint(pod)}}
-		for total, seconds := 0.0, start+usePhase; seconds < end; seconds += 60 {
-			total += 60 * limit * selectValue(pod == 5 && seconds > -400, 0.985, 0.5)
-			data.addRow(model.Metrics, instance, seconds, blocktest.Row{
-				"name": "container_cpu_usage_seconds_total", "kind": block.Sum, "temporality": block.Cumulative, "monotonic": true, "value": total,
-			})
-		}
-		for seconds := start + limitPhase; seconds < min(end+30, 0); seconds += 60 {
-			data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": "kube_pod_container_resource_limits", "attr.resource": "cpu", "value": limit})
-		}
-	}
-	return data.analyzeAt(t, 0, Request{})
-}
-
-func TestKnownBugOnePodAtALoweredCPULimitIsMissed(t *testing.T) {
-	t.Parallel()
-	const expected = "payments resource map[]"
-	checkCauses(t, analyzeLoweredCPULimit(t, 0, 0), expected)
-	knownbugtest.ExpectFailure(t, "investigation_cpu_limit_after_rollout", compareCauses(analyzeLoweredCPULimit(t, 0, 45), expected))
 }
 
 // A node is drained at second -900. From second -600 on, 8% of the calls fail, and by chance none of the last ones.

@@ -257,7 +257,7 @@ func TestScrapePhasesOfUnequalHostsAreNoChange(t *testing.T) {
 
 func TestALossInTheFirstPointsAfterAnOutageOfTheScraperForbidsNoAnomaly(t *testing.T) {
 	t.Parallel()
-	for _, gapEnd := range []float64{-45, -55, -65, -80} {
+	for _, gapEnd := range []float64{-20, -45, -55, -65, -80} {
 		for _, laterRate := range []float64{1, 10} {
 			data := newTelemetry()
 			for index := range 4 {
@@ -279,8 +279,8 @@ func TestALossInTheFirstPointsAfterAnOutageOfTheScraperForbidsNoAnomaly(t *testi
 			result, err := engine.Analyze(t.Context(), getTelemetrySnapshot(), Request{})
 			if err != nil {
 				t.Fatal(err)
-			} else if (result.Verdict == report.VerdictNoAnomaly) != (laterRate == 10) {
-				t.Errorf("gap_end=%g later_rate=%g: verdict=%s summary=%q, expected no_anomaly only without a loss",
+			} else if (result.Verdict == report.VerdictNoAnomaly) != (laterRate == 10 && gapEnd < -30) {
+				t.Errorf("gap_end=%g later_rate=%g: verdict=%s summary=%q, expected no_anomaly only for a known, usual rate",
 					gapEnd, laterRate, result.Verdict, result.Summary)
 			}
 		}

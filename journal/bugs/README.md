@@ -9,7 +9,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
-- [One pod at its CPU limit is missed after a rollout](investigation-cpu-limit-after-rollout.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
 - [Micrometer's memory pools share one limit](investigation-memory-pools-share-a-limit.md)
 - [A costlier customer and some declines are missed](investigation-misses-customers-and-declines.md)
@@ -320,6 +319,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The change of a healthy host was the trigger of another host's fault](investigation-change-of-healthy-host.md)
 - [A pause of chronic failures became their baseline](investigation-chronic-failures-with-pause.md)
 - [A host that had always failed hid a new one](investigation-chronic-host.md)
+- [One pod at its CPU limit was missed after a rollout](investigation-cpu-limit-after-rollout.md)
 - [A dead node counted as drained if its last spans were lost](investigation-dead-node-counts-as-drained.md)
 - [A dead node with few calls was a fault of all calls](investigation-dead-node-with-few-calls.md)
 - [no_anomaly for a tenant that had stopped](investigation-default-window-in-the-past.md)

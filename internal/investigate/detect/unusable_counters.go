@@ -1,13 +1,16 @@
 package detect
 
 import (
+	"slices"
+
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // findUnusableCounter returns the name of a metric with repeated current points but no known increase, or "". Each of
-// its points begins a stream, as it does if the start time changes with each export. Spans of requests replace it.
+// its points begins a stream, as it does if the start time changes with each export. One point suffices if the metric has
+// had increases, as after an outage of its scraper. Spans of requests replace it.
 func findUnusableCounter(timeline *changepoint.Timeline, rollups *summary.Summary) string {
 	const minCellCount = 3 // New processes and new label sets also have a first point.
 	if HasRequests(timeline, rollups) {
@@ -29,7 +32,8 @@ func findUnusableCounter(timeline *changepoint.Timeline, rollups *summary.Summar
 				cellCount++
 			}
 		}
-		if cellCount >= minCellCount {
+		hadIncrease := slices.ContainsFunc(metric.Cells[:timeline.CurrentStart], func(cell summary.MetricCell) bool { return cell.IntervalCount > 0 })
+		if cellCount >= minCellCount || cellCount > 0 && hadIncrease {
 			candidates = append(candidates, metric.Name)
 		}
 	}

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -60,11 +61,11 @@ func iterateLimits(timeline *changepoint.Timeline, cells []summary.MetricCell) i
 
 // buildLimits returns the greatest limit that f states in each cell; see iterateLimits. The Weight is 0 where there is
 // none, as a limit that is not positive also means. Unless PairLimits separates its instances, which report at different
-// times, a cell has the greatest limit of the minute up to it. So it does for busiestInstance, whose use is of that minute.
-func (d *detector) buildLimits(f *family, scale float64, selection instanceSelection) changepoint.Series {
+// times, a cell has the greatest limit of the minute up to it.
+func (d *detector) buildLimits(f *family, scale float64) changepoint.Series {
 	limits := d.buildSeries(func(int) (sum, weight float64) { return 0, 0 })
 	maxima := d.buildMaxima(f)
-	if !isOfContainer(f) || selection == busiestInstance {
+	if !isOfContainer(f) {
 		maxima, _ = d.buildRecentExtremes(f, false)
 	}
 	for cell, source := range iterateLimits(d.timeline, f.cells) {
@@ -73,6 +74,20 @@ func (d *detector) buildLimits(f *family, scale float64, selection instanceSelec
 		}
 	}
 	return limits
+}
+
+// buildLimitShares divides uses by limits, a result of buildLimits, or by lastLimit where there is none. Before the first
+// limit, the use cannot have been exhausted, so its share is at most the later mean, and at most contendedShare.
+func (d *detector) buildLimitShares(uses, limits changepoint.Series, lastLimit float64) changepoint.Series {
+	shares := d.buildSeries(func(cell int) (sum, weight float64) {
+		return uses[cell].Sum / cmp.Or(limits[cell].Sum, lastLimit), uses[cell].Weight
+	})
+	firstCell := max(slices.IndexFunc(limits, func(limit changepoint.Sample) bool { return limit.Weight > 0 }), 0)
+	maxShare := min(contendedShare, shares.Sum(changepoint.Interval{First: firstCell, End: len(shares)}).GetLevel())
+	for cell := range firstCell {
+		shares[cell].Sum = min(shares[cell].Sum, maxShare*shares[cell].Weight)
+	}
+	return shares
 }
 
 // findLoweredLimit returns the metric with the limit of f if that is its first, or has fallen by a greater factor than the

@@ -64,15 +64,13 @@ func (d *detector) measureLoad(f *family, selection instanceSelection) load {
 		result.limit = d.getLimit(f)
 	}
 	if stated, scale := d.findLimitFamily(f); stated != nil && result.limit > 0 && f.Measure == semconv.MeasureUsage {
-		limits := d.buildLimits(stated, scale, selection)
-		firstCell := slices.IndexFunc(limits, func(limit changepoint.Sample) bool { return limit.Weight > 0 })
-		result.shares = d.buildSeries(func(cell int) (sum, weight float64) {
-			// Without a limit, the use counts against the last one. Before the first, it cannot have been exhausted.
-			if sum, weight = result.values[cell].Sum/cmp.Or(limits[cell].Sum, result.limit), result.values[cell].Weight; cell < firstCell {
-				sum = min(sum, contendedShare*weight)
-			}
-			return sum, weight
-		})
+		uses := result.values
+		if selection == busiestInstance {
+			uses = d.buildSeries(func(cell int) (sum, weight float64) { return f.cells[cell].GetMax(), uses[cell].Weight })
+		}
+		if result.shares = d.buildLimitShares(uses, d.buildLimits(stated, scale), result.limit); selection == busiestInstance {
+			result.shares = d.buildRecentMaxima(result.shares) // Each use counts against the limit of its own cell.
+		}
 	} else if result.limit > 0 {
 		result.shares = d.mapLevels(result.values, func(level float64) float64 {
 			if isFree {
@@ -105,7 +103,7 @@ func (d *detector) findLimit(f *family) (limit float64) {
 		for lastCell > 0 && f.cells[lastCell].Count == 0 {
 			lastCell--
 		}
-		return d.buildLimits(stated, scale, extremePoint)[lastCell].Sum
+		return d.buildLimits(stated, scale)[lastCell].Sum
 	}
 	for _, other := range d.families {
 		switch scale := getRelativeScale(f, other); {

@@ -77,7 +77,7 @@ func (d *detector) buildMinima(f *family) changepoint.Series {
 // counter in the minute up to each cell. That includes all of a longer cell that overlaps the minute.
 // Instances that report at different times thus all count in every cell.
 func (d *detector) buildRecentExtremes(f *family, isMinimum bool) (changepoint.Series, detect.Measure) {
-	measure, cells := detect.MeasureStreamRate, d.timeline.Cells
+	measure := detect.MeasureStreamRate
 	if f.Instrument == semconv.Gauge {
 		measure = detect.MeasureMean
 	}
@@ -86,8 +86,7 @@ func (d *detector) buildRecentExtremes(f *family, isMinimum bool) (changepoint.S
 			return 0, 0
 		}
 		total := f.cells[cell]
-		for earlier := cell - 1; earlier >= 0 && cells[earlier].End == cells[earlier+1].Start &&
-			cells[cell].End-cells[earlier].End < int64(time.Minute); earlier-- {
+		for earlier, first := cell-1, d.findMinuteStart(cell); earlier >= first; earlier-- {
 			total.Add(&f.cells[earlier])
 		}
 		if isMinimum {
@@ -95,6 +94,23 @@ func (d *detector) buildRecentExtremes(f *family, isMinimum bool) (changepoint.S
 		}
 		return total.GetMax(), 1
 	}), measure
+}
+
+// findMinuteStart returns the first of the adjacent cells that overlap the minute up to the end of cell.
+func (d *detector) findMinuteStart(cell int) (first int) {
+	cells := d.timeline.Cells
+	first = cell
+	for first > 0 && cells[first-1].End == cells[first].Start && cells[cell].End-cells[first-1].End < int64(time.Minute) {
+		first--
+	}
+	return first
+}
+
+// buildRecentMaxima is buildRecentExtremes for the levels of series, which are not negative.
+func (d *detector) buildRecentMaxima(series changepoint.Series) changepoint.Series {
+	return d.buildSeries(func(cell int) (level, weight float64) {
+		return findMaxLevel(series[d.findMinuteStart(cell) : cell+1]), min(series[cell].Weight, 1)
+	})
 }
 
 // hasEvents reports whether the events of f in cell are known, even if there are none.
