@@ -96,16 +96,22 @@ func (p expiryProjection) projectPresence(ctx context.Context, active map[string
 	return active
 }
 
-// removeMaskedProjections removes from active the alerts that only a projection keeps, if one of maskers changes them. No
-// query replaces their values by masks, and an erasure reloads the masked state only at its end.
+// removeMaskedProjections removes from active the alerts that only a projection keeps, if one of maskers changes their
+// labels, and masks the annotations of the others. No query replaces their values by masks, and an erasure reloads the
+// masked state only at its end.
 func removeMaskedProjections(maskers []*redact.Masker, active map[string]*alert) {
-	maps.DeleteFunc(active, func(_ string, current *alert) bool {
-		return current.LastTrueAt != 0 && slices.ContainsFunc(maskers, func(masker *redact.Masker) bool {
-			masked := alert{Labels: current.Labels, Annotations: maps.Clone(current.Annotations)}
+	for key, current := range active {
+		if current.LastTrueAt == 0 {
+			continue
+		}
+		masked := alert{Labels: current.Labels, Annotations: maps.Clone(current.Annotations)}
+		for _, masker := range maskers {
 			masked.maskValues(masker.ForResult(current.LastTrueAt * int64(time.Millisecond)))
-			return !maps.Equal(masked.Labels, current.Labels) || !maps.Equal(masked.Annotations, current.Annotations)
-		})
-	})
+		}
+		if current.Annotations = masked.Annotations; !maps.Equal(masked.Labels, current.Labels) {
+			delete(active, key)
+		}
+	}
 }
 
 // clearProjections is for the previous state of a rule whose expression has changed. It does not modify s.Alerts in place.

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"bytes"
+	"maps"
 	"testing"
 	"time"
 
@@ -61,5 +62,20 @@ func TestProjectionKeepsNoAlertWithAnErasedValue(t *testing.T) {
 	}
 	if removeMaskedProjections([]*redact.Masker{masker}, active); len(active) != 2 || active["projected"] != nil || erased["email"] != "a@example.com" {
 		t.Errorf("active=%v and labels=%v, expected only the projected alert to be removed", active, erased)
+	}
+}
+
+func TestProjectionKeepsAnAlertWhoseAnnotationIsMasked(t *testing.T) {
+	masker, _ := redact.Compile([]redact.Rule{{Pattern: `\w+@example\.org`}}, []byte("key"))
+	const summary = "Write to oncall@example.org"
+	previousAnnotations := map[string]string{"summary": summary, "team": "payments"}
+	active := map[string]*alert{"projected": {Labels: map[string]string{"job": "a"}, Annotations: previousAnnotations, LastTrueAt: 1}}
+	removeMaskedProjections([]*redact.Masker{masker}, active)
+	expected := map[string]string{"summary": masker.MaskProse(summary), "team": "payments"}
+	if len(active) != 1 || !maps.Equal(active["projected"].Annotations, expected) || expected["summary"] == summary {
+		t.Errorf("active=%v, expected the alert with annotations=%v", active, expected)
+	}
+	if previousAnnotations["summary"] != summary {
+		t.Errorf("annotations=%v of the previous state have changed", previousAnnotations)
 	}
 }

@@ -18,7 +18,8 @@ Such an alert keeps the time of its last real result, or a limited erasure would
 An independent model tester found that an erasure no longer resolved such an alert, and that a raised retention discarded the projections. They now leave out the records that can expire before the next
 evaluation, and apply whenever their own records can have expired, whatever the retention (`TestProjectionAppliesOnlyOnceItsRecordsCanHaveExpired`, seen failing).
 
-A projected alert ends if an erasure or a redaction rule would mask it, or its value would be sent until the erasure's end (`TestProjectionKeepsNoAlertWithAnErasedValue`).
+A projected alert ends if an erasure or a redaction rule would mask its labels, or their value would be sent until the erasure's end (`TestProjectionKeepsNoAlertWithAnErasedValue`).
+At first a match in an annotation ended it too, which an independent model tester showed with a constant address. That text is now masked (`TestProjectionKeepsAnAlertWhoseAnnotationIsMasked`, seen failing, and rerun on processes).
 
 **Open.** A join is projected only as a whole, so it loses the proof of one side if the other has a short range, the opposite direction, or an alert of its own absence. That needs a projection for each operand. Other conditions follow the remaining records. An average or a comparison of two series needs the expired values, which retention has to delete. Records that expired before the
 rule's first evaluation are the same data as none.
