@@ -133,3 +133,34 @@ func TestShardsWhoseMajorityLacksARevision(t *testing.T) {
 		t.Errorf("shards=%v, expected %v", actual, expected)
 	}
 }
+
+// A node that was removed while it was down cannot register again, and has audit records in its spool.
+func TestUnregisteredNodeConfirmsItsRulesOnlyAfterItsRemoval(t *testing.T) {
+	t.Parallel()
+	nodes := startCatalog(t)
+	added := nodes[0].options.Node
+	added.ID, added.Name, added.Address, added.Roles = 99, "added", "added:1", catalog.RoleWarm
+	commitWithRetries := func(command catalog.Command, isApplied func() bool) {
+		waittest.WaitForSuccess(t, time.Minute, func() error {
+			if isApplied() {
+				return nil
+			}
+			return nodes[0].commit(t.Context(), command)
+		})
+		waitUntil(t, "the command is applied", isApplied)
+	}
+	checkAfterRestart := func() error {
+		options := nodes[0].options
+		options.Node = added
+		restarted := &membership{catalogAccess: newCatalogAccess(options)}
+		requireSuccess(t, restarted.state.Restore(nodes[0].state.CreateCheckpoint().Encode()))
+		return restarted.CheckRedactionRules()
+	}
+	commitWithRetries(catalog.Command{RegisterNode: &added}, func() bool { return nodes[0].state.GetNode(added.ID) != nil })
+	if err := checkAfterRestart(); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("error=%v for an unregistered member, expected code=%s", err, model.CodeUnavailable)
+	}
+	commitWithRetries(catalog.Command{RemoveNode: &catalog.RemoveNodeCommand{Name: added.Name}},
+		func() bool { return nodes[0].state.GetRetirementReason(added.ID) == catalog.Removed })
+	requireSuccess(t, checkAfterRestart())
+}

@@ -185,7 +185,7 @@ func (s *step) checkReplacedParts() error {
 		return nil
 	}
 	return fmt.Errorf("replaced parts, which are kept for %s after their last read; an expired flush is also kept for "+
-		"the snapshots of other tenants", catalog.RecentEpochLifetime)
+		"later snapshots and those of other tenants, until they end", catalog.RecentEpochLifetime)
 }
 
 func (s *step) checkWrites(ctx context.Context) error {

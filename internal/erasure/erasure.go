@@ -105,6 +105,10 @@ func New(options Options) (*Service, error) {
 	return s, nil
 }
 
+// contextPatternHash stands for every pattern with a context in catalog.Erasure.AttributeHashes. The hash of the pattern
+// itself would outlast the key, and could reveal a value.
+const contextPatternHash = 0
+
 // Request selects what to mask.
 type Request struct {
 	Selector         catalog.Selector
@@ -117,7 +121,7 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 	selector := request.Selector
 	selector.Services = slices.Compact(slices.Sorted(slices.Values(selector.Services)))
 	record := keyRecord{ID: rand.Uint64() | 1, Tenant: selector.Tenant, Key: redact.NewKey()}
-	_, err := redact.Compile(request.Rules, record.Key)
+	masker, err := redact.Compile(request.Rules, record.Key)
 	switch {
 	case err != nil:
 	case len(request.Rules) == 0:
@@ -156,6 +160,9 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 	// Without a limit, derived data loses every match, and needs no collected one.
 	erasure.HasOmittedMatches = selector.IsLimited() && len(erasure.AttributeHashes) < len(request.Rules) &&
 		s.state.HasUnfinishedMatches(&selector)
+	if masker.HasContextPattern() && s.state.GetClusterVersion() >= model.Version060 {
+		erasure.AttributeHashes = append(erasure.AttributeHashes, contextPatternHash)
+	}
 	return erasure, record, s.checkDividedSeries(ctx, erasure, record.Key)
 }
 

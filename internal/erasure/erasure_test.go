@@ -3,6 +3,7 @@ package erasure
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -112,4 +114,39 @@ func TestScanOfRecordedSeriesGetsTheCollectedValues(t *testing.T) {
 			t.Errorf("a recorded text=%q became %q, expected %q", text, actual, expected)
 		}
 	}
+}
+
+// The repeat of a canceled erasure masks no row, and lacks the matches of the first.
+func TestErasureWithOmittedMatchesExaminesRuleStates(t *testing.T) {
+	key := redact.NewKey()
+	for _, hasOmittedMatches := range []bool{false, true} {
+		erasure := catalog.Erasure{
+			Selector: catalog.Selector{Services: []string{"checkout"}, Times: model.AllTime}, Phase: catalog.ErasingDerived,
+			SealedRules: sealRules([]redact.Rule{{Pattern: `acct-\d+`}}, key), RowsMaskedAt: 2,
+		}
+		erasure.HasOmittedMatches = hasOmittedMatches
+		masker, err := openMasker(&erasure, key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var collector redact.ValueCollector
+		masker.WithCollector(&collector).ForResult(1).MaskString("acct-7")
+		if collector.HasKeptMatches != hasOmittedMatches {
+			t.Errorf("has_omitted_matches=%t gives has_kept_matches=%t", hasOmittedMatches, collector.HasKeptMatches)
+		}
+	}
+}
+
+func TestMatchesOfALimitedErasureFitTheCatalogBeforeFinalization(t *testing.T) {
+	const maxRuleValueCount = 256 // Of release 0.5.0. With more, the catalog sets HasOmittedValues.
+	var collector redact.ValueCollector
+	for index := range maxRuleValueCount + 1 {
+		collector.Values = append(collector.Values, redact.AttributeValue{Kind: redact.KindMatch, Text: fmt.Sprint("acct-", index)})
+	}
+	erasure := catalog.Erasure{Selector: catalog.Selector{Services: []string{"checkout"}, Times: model.AllTime}}
+	var violation error
+	if sent := selectNewValues(collector, &erasure, model.Version050); len(sent.Values) > maxRuleValueCount || sent.HasOmittedValues {
+		violation = fmt.Errorf("value_count=%d exceeds limit=%d, so the erasure is incomplete", len(sent.Values), maxRuleValueCount)
+	}
+	knownbugtest.ExpectFailure(t, "many_matches_are_incomplete_before_finalization", violation)
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
@@ -34,19 +36,35 @@ func (m *Masker) findCutTemplates(document gjson.Result) (cutTemplates []cutTemp
 	var matches valueSet
 	for index := 0; templates != nil && index < len(texts); index++ {
 		for _, match := range m.appendMatchRanges(nil, []byte(texts[index])) {
-			matches = append(matches, texts[index][match.start:match.end])
+			matches = append(matches, normalizeWords(texts[index][match.start:match.end]))
 		}
 	}
 	slices.Sort(matches)
 	for _, template := range slices.Compact(slices.Sorted(slices.Values(templates))) {
 		for start := range len(template) {
-			if !isInsideWord(template, start) && matches.hasPrefix(template[start:]+" ") {
+			if character, _ := utf8.DecodeRuneInString(template[start:]); unicode.IsLetter(character) &&
+				!isInsideWord(template, start) && matches.hasPrefix(normalizeWords(template[start:])+" ") {
 				cutTemplates = append(cutTemplates, cutTemplate{[]byte(template), len(template) - start})
 				break
 			}
 		}
 	}
 	return cutTemplates
+}
+
+// normalizeWords returns what a text and its template have in common: the words from the first constant one on, with one
+// space between them, and "0" for each run of variable ones.
+func normalizeWords(text string) string {
+	const variableWord = "0"
+	var words []string
+	for word := range strings.FieldsFuncSeq(strings.ReplaceAll(text, logtemplate.Placeholder, variableWord), logtemplate.IsSeparator) {
+		if !strings.ContainsFunc(word, logtemplate.IsVariableCharacter) {
+			words = append(words, word)
+		} else if len(words) > 0 && words[len(words)-1] != variableWord {
+			words = append(words, variableWord)
+		}
+	}
+	return strings.Join(words, " ")
 }
 
 // visitStrings calls visit for each string in value. A template is the operand of a filter, or has its field's name.

@@ -91,7 +91,7 @@ func (m *Masker) visitChildren(
 }
 
 // WithValuesOf returns a Masker that also masks, without their keys, the selected values that document has with them,
-// and those that its log templates have cut.
+// and those that its log templates have cut. It keeps the truncated quotes of its texts that have no match.
 func (m *Masker) WithValuesOf(document []byte) *Masker {
 	if m == nil {
 		return nil
@@ -100,11 +100,13 @@ func (m *Masker) WithValuesOf(document []byte) *Masker {
 	if !m.isErasure && len(m.patterns) > 0 {
 		result.cutTemplates = slices.Concat(m.cutTemplates, m.findCutTemplates(gjson.ParseBytes(document)))
 	}
-	if !m.HasAttributeRule() {
-		return &result
+	if m.HasAttributeRule() {
+		result.documentValues = newValueSet(m.appendSelectedValues(slices.Clone(m.documentValues),
+			gjson.ParseBytes(document), jsonContext{}))
 	}
-	result.documentValues = newValueSet(m.appendSelectedValues(slices.Clone(m.documentValues),
-		gjson.ParseBytes(document), jsonContext{}))
+	if len(m.patterns) > 0 && bytes.Contains(document, []byte(truncationMark)) {
+		result.unmatchedSuffixes = slices.Concat(m.unmatchedSuffixes, result.findUnmatchedSuffixes(gjson.ParseBytes(document)))
+	}
 	return &result
 }
 

@@ -185,3 +185,58 @@ func TestNameOfASenderIsSearchedForTheCollectedValues(t *testing.T) {
 		}
 	}
 }
+
+func TestTruncatedQuoteIsKeptIfItsSourceHasNoMatch(t *testing.T) {
+	const quote = "could not reserve stock because the warehouse gateway closed the connection"
+	const summary = `"summary":"checkout logs ` + quote + `… rose."`
+	ruleMasker := compileRules(t, redact.Rule{Pattern: `.*password.*`})
+	for _, testCase := range []struct {
+		name, sources string
+		isMasked      bool
+	}{
+		{"source without a match", `"` + quote + ` early"`, false},
+		{"source and longer quote", `"` + quote + ` early on","` + quote + ` early…"`, false},
+		{"match after the truncation", `"` + quote + ` for password x"`, true},
+		{"match in one of two sources", `"` + quote + ` early","` + quote + ` for password x"`, true},
+		{"truncated source", `"` + quote + ` early…"`, true},
+		{"no source", `"order placed"`, true},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			report, entry := []byte(`{`+summary+`,"examples":[`+testCase.sources+`]}`), []byte(`{`+summary+`}`)
+			for _, masker := range []*redact.Masker{ruleMasker, ruleMasker.WithCollectedValues(nil)} {
+				maskedReport, _ := masker.MaskJSON(report)
+				maskedEntry, _ := masker.WithValuesOf(report).MaskJSON(entry)
+				for _, actual := range []string{string(maskedReport), string(maskedEntry)} {
+					if isMasked := !strings.Contains(actual, summary); isMasked != testCase.isMasked {
+						t.Errorf("document=%s, expected is_masked=%t", actual, testCase.isMasked)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestRuleMasksACutValueWhoseTemplateHasOtherSeparatorsOrAPlaceholder(t *testing.T) {
+	const sentence = "could not charge the saved card of the customer named "
+	masker := compileRules(t, redact.Rule{Pattern: `[A-Z]\pL+,?\s+[A-Z]\pL+,?\s+Rao`}, redact.Rule{Pattern: `\d+ [A-Z][\w ]+ Road`},
+		redact.Rule{Pattern: `\w+@example\.com|order \d+`})
+	for body, value := range map[string]string{
+		sentence + "Asha Devi, Rao":                                         "Asha Devi",
+		sentence + "Asha\tDevi\tRao":                                        "Asha\tDevi",
+		"could not ship the order to the address 12 Gandhi Nagar Main Road": "Gandhi Nagar Main",
+		sentence + "order 12 today":                                         "",
+		sentence + "by support as support@example.com":                      "",
+	} {
+		template := string(logtemplate.Append(nil, []byte(body)))
+		document, _ := json.Marshal(map[string]string{"example": body, "template": template})
+		maskedDocument, _ := masker.MaskJSON(document)
+		expected := template
+		if value != "" {
+			expected = strings.TrimSuffix(template, value) + redact.Mask
+		}
+		var actual struct{ Template string }
+		if err := json.Unmarshal(maskedDocument, &actual); err != nil || actual.Template != expected {
+			t.Errorf("template=%q and error=%v, expected %q", actual.Template, err, expected)
+		}
+	}
+}

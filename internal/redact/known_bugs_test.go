@@ -1,6 +1,7 @@
 package redact_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -40,4 +41,23 @@ func TestCutValueOfATemplateWithoutAQuotedLineIsMasked(t *testing.T) {
 	document := fmt.Appendf(nil, `{"evidence":[{"field":"template","op":"=","value":%q}]}`, template)
 	maskedDocument, _ := compileRules(t, redact.Rule{Pattern: value}).MaskJSON(document)
 	knownbugtest.ExpectFailure(t, "template_keeps_words_of_value", checkAbsence(string(maskedDocument), "Asha"))
+}
+
+func TestValueInAnUnusualSpellingIsMasked(t *testing.T) {
+	const address = "asha@example.com"
+	for rule, texts := range map[redact.Rule][]string{
+		{Attribute: "email"}: {"AND u.email = '" + address + "'", `1, "x email=""` + address + `"" y", 2`, "email=N'a b " + address},
+		{Value: address}:     {"-u" + address, "^I" + address, "\x1b(B" + address, `b'\n\x10` + address + `2\x04'`},
+	} {
+		for _, text := range texts {
+			knownbugtest.ExpectFailure(t, "unusual_spelling_keeps_value", checkAbsence(compileRules(t, rule).MaskString(text), address))
+		}
+	}
+}
+
+func TestRuleMasksATemplateThatHasCutAnEscapedValue(t *testing.T) {
+	const body = `{"msg":"could not charge the saved card of the customer named Asha D\u00e9vi Rao"}`
+	document, _ := json.Marshal(map[string]string{"example": body, "template": string(logtemplate.Append(nil, []byte(body)))})
+	maskedDocument, _ := compileRules(t, redact.Rule{Pattern: `[A-Z]\pL+ [A-Z]\pL+ Rao`}).MaskJSON(document)
+	knownbugtest.ExpectFailure(t, "template_keeps_start_of_escaped_value", checkAbsence(string(maskedDocument), "Asha"))
 }

@@ -154,7 +154,7 @@ func (s labelSearcher) searchSentLabels(seriesLabels map[string]string) {
 		if s.hasValue(value) {
 			s.addName(&s.matches.Explained, name, "")
 		}
-		if s.isPartOfValue(value, isInsideWord) {
+		if s.isPartOfValue(value) {
 			s.addName(&s.matches.Explained, name, partSuffix)
 		}
 	}
@@ -174,7 +174,7 @@ func (s labelSearcher) searchResult(seriesLabels map[string]string, hasExpiredLo
 			lacksRows && s.canHaveUncollectedValue(rules, name, value, isCopiedField):
 			s.addName(&s.matches.Derived, name, "")
 		case !s.hasValue(value):
-			if !slices.ContainsFunc(rules, func(rule RuleLabels) bool { return rule.canHaveLabel(name) }) && s.isPartOfValue(value, isInsideWord) {
+			if !slices.ContainsFunc(rules, func(rule RuleLabels) bool { return rule.canHaveLabel(name) }) && s.isPartOfValue(value) {
 				s.addName(&s.matches.Recorded, name, partSuffix)
 			}
 		case slices.ContainsFunc(rules, func(rule RuleLabels) bool { return rule.setsLabel(name) }):

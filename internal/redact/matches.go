@@ -16,12 +16,12 @@ func (m *Masker) appendMatchRanges(ranges []byteRange, text []byte) []byteRange 
 	if rangeCount := len(ranges); m.findsCards && len(text) >= minCardDigitCount {
 		ranges = m.selectMatches(appendEncodedCardRanges(appendCardRanges(ranges, text), text), rangeCount, text, normalizeCard)
 	}
-	addressCollector := m.collector
-	if m.scope.needsCollectedMatch { // A longer address that is from the scope is in its rows too.
-		addressCollector = nil
-	}
 	for index := range m.patterns {
 		current, rangeCount := &m.patterns[index], len(ranges)
+		addressCollector := m.collector
+		if m.scope.needsCollectedMatch && addressCollector != nil && !m.isCollectedMatch(current.value) {
+			addressCollector = nil // No row of the scope has had the value.
+		}
 		ranges = m.selectMatches(current.appendRanges(ranges, text, addressCollector), rangeCount, text, current.normalizeMatch)
 		if m.collector == nil || len(ranges) == rangeCount {
 			continue
@@ -42,6 +42,7 @@ func (m *Masker) selectMatches(ranges []byteRange, firstIndex int, text []byte, 
 				subtractMasks([]byteRange{match}, text) != nil
 			if isKept && m.collector != nil {
 				m.collector.HasKeptMatches = true
+				m.collector.HasLongerAddresses = m.collector.HasLongerAddresses || m.overlapsCollectedMatch(string(spelling))
 			}
 			return isKept
 		}))]
@@ -57,42 +58,39 @@ func (m *Masker) selectMatches(ranges []byteRange, firstIndex int, text []byte, 
 	return ranges
 }
 
-// isCollectedMatch reports whether text is a collected match, contains one or is inside one. A pattern such as \S+@\S+
-// also matches the punctuation around a value, which differs between a row and a sentence.
+// isCollectedMatch reports whether text is a collected match or value, apart from the punctuation around both. A pattern
+// such as \S+@\S+ also matches that, and it differs between a row and a sentence.
 func (m *Masker) isCollectedMatch(text string) bool {
-	if m.collectedMatches.hasValue(text) || m.collectedValues.hasValue(text) {
-		return true
-	}
+	return m.collectedMatches.hasValue(text) || m.collectedValues.hasValue(text) || m.trimmedMatches.hasValue(trimPunctuation(text))
+}
+
+func trimPunctuation(text string) string {
+	return strings.TrimFunc(text, func(character rune) bool {
+		return unicode.IsPunct(character) || unicode.IsSymbol(character) || unicode.IsSpace(character)
+	})
+}
+
+// overlapsCollectedMatch reports whether text contains a collected match or value, or is whole words of one. It can then
+// be a copy, or another value.
+func (m *Masker) overlapsCollectedMatch(text string) bool {
 	folded := foldText(text)
 	for start := range len(folded) {
-		for _, values := range [...]valueSet{m.collectedMatches, m.collectedValues} {
-			if end := values.findEnd(folded, start); end > start && !isShortNumber(folded[start:end]) &&
-				!isInsideToken([]byte(folded), start) && !isInsideToken([]byte(folded), end) {
-				return true
-			}
+		if end := m.trimmedMatches.findEnd(folded, start); end > start && !isInsideWord(folded, start) {
+			return true
 		}
 	}
-	return m.isPartOfValue(strings.TrimFunc(text, unicode.IsPunct), isInsideToken)
+	return m.isPartOfValue(trimPunctuation(text))
 }
 
-// isInsideToken is isInsideWord for words that one character of punctuation can join, as in k.ravi.
-func isInsideToken(text []byte, offset int) bool {
-	isJoint := func(index int) bool {
-		return index > 0 && index+1 < len(text) && strings.IndexByte("._+-@", text[index]) >= 0 &&
-			isAlphanumeric(text[index-1]) && isAlphanumeric(text[index+1])
-	}
-	return isInsideWord(text, offset) || isJoint(offset-1) || isJoint(offset)
-}
-
-// isPartOfValue reports whether text is inside a collected value or match, without dividing it, and is no short number.
-func (m *Masker) isPartOfValue(text string, divides func(value []byte, offset int) bool) bool {
+// isPartOfValue reports whether text is inside a collected value or match, without dividing a word, and is no short number.
+func (m *Masker) isPartOfValue(text string) bool {
 	const maxOccurrenceCount = 1024
 	if m.getPartIndex == nil || !isQuotable(text) || isShortNumber(text) {
 		return false
 	}
 	index := m.getPartIndex()
 	return slices.ContainsFunc(index.Lookup([]byte(foldText(text)), maxOccurrenceCount), func(start int) bool {
-		return !divides(index.Bytes(), start) && !divides(index.Bytes(), start+len(text))
+		return !isInsideWord(index.Bytes(), start) && !isInsideWord(index.Bytes(), start+len(text))
 	})
 }
 

@@ -53,7 +53,8 @@ type ValueCollector struct {
 	HasOmittedValues, HasOmittedMatches bool
 	// HasKeptMatches is true if derived data has kept a match because that was not collected.
 	HasKeptMatches bool
-	// HasLongerAddresses is true if a Value was kept because punctuation joins it to a longer address.
+	// HasLongerAddresses is true if a Value was kept because punctuation joins it to a longer address, or a match because
+	// it only overlaps a collected one.
 	HasLongerAddresses bool
 	// MatchedRules has bit n if the rule with index n, which has a Pattern or a Value, has matched.
 	MatchedRules       uint64
@@ -176,6 +177,11 @@ func (m *Masker) WithCollectedValues(values []AttributeValue) *Masker {
 	slices.Sort(matches)
 	result := m.WithQuotedValues(texts)
 	result.collectedMatches, result.copies, result.isErasure = matches, copies, true
+	trimmedMatches := slices.Concat(result.collectedValues, matches)
+	for index, text := range trimmedMatches {
+		trimmedMatches[index] = trimPunctuation(text)
+	}
+	result.trimmedMatches = newValueSet(slices.DeleteFunc(trimmedMatches, isShortNumber))
 	result.getPartIndex = sync.OnceValue(func() *suffixarray.Index {
 		return suffixarray.New([]byte(strings.Join(slices.Concat(result.collectedValues, matches), "\x00")))
 	})

@@ -66,10 +66,12 @@ type Masker struct {
 	quotedValues, documentValues valueSet
 	collectedValues              valueSet                  // quotedValues, and the short numbers that it lacks.
 	collectedMatches             valueSet                  // Of KindMatch.
+	trimmedMatches               valueSet                  // collectedMatches and collectedValues after trimPunctuation, without short numbers.
 	copies                       map[string]bool           // Of KindCopy.
 	getPartIndex                 func() *suffixarray.Index // Optional. See isPartOfValue.
 	isErasure                    bool                      // See WithCollectedValues.
 	cutTemplates                 []cutTemplate             // Of the current document.
+	unmatchedSuffixes            []string                  // Of the current document. See findUnmatchedSuffixes.
 	templatedLabels              []string                  // Those of alerts that can be copies of their others.
 	provenance                   labelProvenance           // See WithRuleLabels.
 	collector                    *ValueCollector           // Optional.
@@ -201,6 +203,11 @@ func HashKey(key string) uint64 {
 		folded[index] = foldKeyByte(character)
 	}
 	return xxh3.Hash(folded)
+}
+
+// HasContextPattern reports whether a Pattern can miss a value that a document quotes without its context.
+func (m *Masker) HasContextPattern() bool {
+	return slices.ContainsFunc(m.patterns, func(current pattern) bool { return current.needsContext && current.value == "" })
 }
 
 // MatchesKey reports whether the whole value of the attribute with key is masked.

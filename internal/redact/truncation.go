@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"regexp"
 	"regexp/syntax"
+	"slices"
+	"strings"
 	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
 )
 
 const (
@@ -38,10 +42,39 @@ func (m *Masker) appendTruncatedRanges(ranges []byteRange, text []byte) []byteRa
 	return ranges
 }
 
+// findUnmatchedSuffixes returns the last minTruncatedBytes of each truncated quote in document whose source is there too,
+// and has nothing to mask. The document keeps that source, so a mask in the quote would hide nothing.
+func (m *Masker) findUnmatchedSuffixes(document gjson.Result) (unmatchedSuffixes []string) {
+	var texts, suffixes []string
+	visitStrings(document, false, func(text string, _ bool) {
+		texts = append(texts, text)
+		for prefix := range strings.SplitAfterSeq(text, truncationMark) {
+			if prefix, isTruncated := strings.CutSuffix(prefix, truncationMark); isTruncated && len(prefix) >= minTruncatedBytes {
+				suffixes = append(suffixes, prefix[len(prefix)-minTruncatedBytes:])
+			}
+		}
+	})
+	masker := m.WithCollector(nil)
+	for _, suffix := range slices.Compact(slices.Sorted(slices.Values(suffixes))) {
+		hasSource, hasMatch := false, false
+		for index := 0; !hasMatch && index < len(texts); index++ {
+			if text := texts[index]; strings.Contains(text, suffix) {
+				hasSource = hasSource || !strings.Contains(text, truncationMark)
+				hasMatch = masker.maskProse(text, documentPrefix, true) != text
+			}
+		}
+		if hasSource && !hasMatch {
+			unmatchedSuffixes = append(unmatchedSuffixes, suffix)
+		}
+	}
+	return unmatchedSuffixes
+}
+
 // measureValuePrefix returns the length of the longest suffix of text with which a selected value can start.
 func (m *Masker) measureValuePrefix(text []byte) (length int) {
 	appliesRules := !m.scope.needsCollectedMatch
-	for index := 0; appliesRules && index < len(m.patterns); index++ {
+	isUnmatched := slices.Contains(m.unmatchedSuffixes, string(text[max(len(text)-minTruncatedBytes, 0):]))
+	for index := 0; appliesRules && !isUnmatched && index < len(m.patterns); index++ {
 		length = max(length, measureMatchPrefix(m.patterns[index].program, text))
 	}
 	folded := foldText(text)

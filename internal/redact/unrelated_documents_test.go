@@ -118,3 +118,34 @@ func TestLimitedErasureCollectsNoValueFromTheResourceOfAnotherService(t *testing
 		t.Errorf("values=%v, expected none", collector.Values)
 	}
 }
+
+func TestMatchOfAnotherServiceThatOverlapsACollectedOneIsKeptAndReported(t *testing.T) {
+	const address = "asha@example.com"
+	valueRule, addressRule, wordRule := redact.Rule{Value: address}, redact.Rule{Pattern: `[\w.+-]+@[\w.-]+`}, redact.Rule{Pattern: `\S+@\S+`}
+	for _, testCase := range []struct {
+		rule                 redact.Rule
+		rowText, summary     string
+		isMasked, isReported bool
+	}{
+		{valueRule, address, "user_" + address, false, true},
+		{valueRule, "no address", "user_" + address, false, false},
+		{addressRule, address, "/mailboxes/" + address + ".json", false, true},
+		{addressRule, address, address + ".", true, false},
+		{addressRule, address, "natasha@example.com", false, false},
+		{wordRule, "<" + address + ">", "(" + address + "),", true, false},
+		{wordRule, "to=" + address, address, false, true},
+		{redact.Rule{Pattern: `2001:[0-9a-f:]+`}, "2001:db8::1", "2001:db8::1:5", false, true},
+		{redact.Rule{Pattern: `[A-Z][a-z]+( [A-Z][a-z]+)+`}, "Asha Devi Rao", "Devi Rao", false, true},
+		{redact.Rule{Pattern: `/accounts/\S+`}, "/accounts/123456/cards/9", "/accounts/123456", false, true},
+		{redact.Rule{Pattern: `/accounts/\S+`}, "/accounts/123456/cards/9", "/accounts/list", false, false},
+	} {
+		var rowCollector, collector redact.ValueCollector
+		masker := compileRules(t, testCase.rule).WithScope(redact.Scope{Services: []string{"checkout"}})
+		masker.WithCollector(&rowCollector).MaskString(testCase.rowText)
+		_, isMasked := masker.WithCollectedValues(rowCollector.Values).WithCollector(&collector).MaskJSON(
+			[]byte(`{"Alerts":[{"service":"mailer","summary":"` + testCase.summary + `"}]}`))
+		if isMasked != testCase.isMasked || collector.HasLongerAddresses != testCase.isReported {
+			t.Errorf("case=%+v has is_masked=%t and is_reported=%t", testCase, isMasked, collector.HasLongerAddresses)
+		}
+	}
+}

@@ -18,8 +18,10 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Failures in some counters of proxies give `no_anomaly`](investigation-unknown-outcome-metrics.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [`irate` spikes when a process replaces another within one export interval](irate-spikes-at-short-overlap.md)
+- [An erasure waits for a snapshot from after its masks](later-snapshot-delays-erasure.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
+- [A limited erasure of over 256 matches is incomplete before `finalize-upgrade`](many-matches-are-incomplete-before-finalization.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
 - [A chance pause ends sparse failures](pause-ends-sparse-failures.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
@@ -27,10 +29,13 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [A returned part of release 0.4.0 doubles resent forwarded logs](returned-part-of-old-release-doubles.md)
+- [Rollup files keep the cells of expired rows](rollups-outlive-retention.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
-- [A pattern masks the truncated sentences of reports](truncation-masks-unmatched-text.md)
+- [A log template keeps the first words of a value with a JSON escape](template-keeps-start-of-escaped-value.md)
+- [A pattern masks the truncated sentences of incidents](truncation-masks-unmatched-text.md)
+- [Some spellings keep a value](unusual-spelling-keeps-value.md)
 
 ## Limits
 
@@ -557,6 +562,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The exported buckets of a float histogram did not add up to its count](otlp-export-rounds-buckets-apart.md)
 - [Log text became Markdown structure](output-small-cases-markdown.md)
 - [A secret in a start error, and the simulator's `Host` check](output-small-cases-object-store.md)
+- [A limited erasure masked or silently kept a match that overlaps one of its rows](overlapping-match-in-other-service.md)
 - [The stall of a session beside its successor counted as its end](overlapping-session-hides-stall.md)
 - [An oversized retry got 413 although its rows were stored](oversized-retry-doubles.md)
 - [A panic in an RPC handler or over stored input stopped the node](panic-in-handler-stops-node.md)
@@ -628,6 +634,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
 - [A repeated change was stored again](repeated-change-is-stored-again.md)
 - [A limited erasure that was repeated after a cancel left a card number in alerts](repeated-erasure-forgets-canceled-matches.md)
+- [The repeat of a canceled pattern with a context left its value in an incident](repeated-erasure-forgets-context-values.md)
 - [A repeated erasure was complete while notes had the value](repeated-erasure-leaves-value-in-notes.md)
 - [A repeated `increase` query changes under a pin](repeated-increase-changes-under-a-pin.md)
 - [A replaced agent waits for a batch that its predecessor acknowledged](replaced-agent-awaits-acknowledged-batch.md)

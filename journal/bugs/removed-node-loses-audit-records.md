@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** A removed node can take up to 25 s to exit.
 
-**Test.** `TestRemovedNodeStoresItsLastAuditRecords`, which failed without the fix. A node that learns of its removal after a restart stores its spool too, which only a run on real processes has shown.
+**Test.** `TestRemovedNodeStoresItsLastAuditRecords`, which failed without the fix. A node that learns of its removal after a restart stores its spool too, which needs `TestUnregisteredNodeConfirmsItsRulesOnlyAfterItsRemoval` to pass. That failed without its fix.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** That also holds for later limited erasures of other patterns in those rows.
 
-**Test.** `TestRepeatOfACanceledErasureReportsTheMatchesThatAlertsKeep`, which failed without the fix.
+**Test.** `TestRepeatOfACanceledErasureReportsTheMatchesThatAlertsKeep` and, for the states of rules, `TestErasureWithOmittedMatchesExaminesRuleStates`, which failed without the fix.

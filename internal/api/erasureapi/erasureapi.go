@@ -219,12 +219,13 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 	}
 	if entry.HasLongerAddresses {
 		result.Remaining = append(result.Remaining, "a value is kept where punctuation joins it to a longer address, as "+
-			"in k.VALUE or VALUE.au, which can be that of another person; search for the value, and erase each such text that is not")
+			"in k.VALUE or VALUE.au, or where a match outside the scope contains it or is a part of it; that can be the value of "+
+			"another person; search for the value, and erase each such text that is not")
 	}
 	if entry.LacksEarlierValues && entry.Phase == catalog.ErasureComplete {
 		result.Remaining = append(result.Remaining,
-			"an earlier erasure has masked rows with one of the attributes and "+
-				"ended early, so notes and audit records can quote their values without the key; erase those by value")
+			"an earlier erasure has masked rows with one of the attributes, or with a pattern that has an anchor or a value group, and "+
+				"ended early, so notes, alerts and audit records can quote their values without the key or context; erase those by value")
 	}
 	if entry.Phase == catalog.ErasureComplete {
 		result.UnmatchedRules = listRuleIndexes(entry.UnmatchedRules)
