@@ -45,6 +45,8 @@ type Store struct {
 	Ingest func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 	// CheckCatalog fails while Catalog can lack an acknowledged redaction rule.
 	CheckCatalog func() error
+	// IsRemoved reports whether this node has left the cluster, so that no erasure waits for its spool.
+	IsRemoved func() bool
 	// AcquireMaskers is erasure.Service.AcquireMaskers.
 	AcquireMaskers func(ctx context.Context, tenant string) (_ []*redact.Masker, release func(), _ error)
 }
@@ -104,6 +106,9 @@ func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
 			defer release() // An erasure must wait for the batch.
 			maskersByTenant[record.Tenant] = append(maskers, s.Catalog.GetMasker(record.Tenant))
 		}
+		if s.IsRemoved() && s.precedesCompleteErasure(&record) { // The rules of that erasure are deleted.
+			record.URL, record.Body, record.Error = "", "", ""
+		}
 		for _, masker := range maskersByTenant[record.Tenant] {
 			record.URL, record.Body, record.Error = masker.MaskProse(record.URL), masker.MaskProse(record.Body), masker.MaskProse(record.Error)
 		}
@@ -121,6 +126,13 @@ func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
 		Source: fmt.Sprint("audit-", mathrand.IntN(sourceCount)), IsDerived: s.Catalog.GetClusterVersion() >= model.Version050,
 	})
 	return err
+}
+
+func (s *Store) precedesCompleteErasure(record *client.AuditRecord) bool {
+	return slices.ContainsFunc(s.Catalog.ListErasures(), func(erasure catalog.Erasure) bool {
+		return erasure.Selector.Tenant == record.Tenant && erasure.Phase == catalog.ErasureComplete &&
+			record.Time.UnixNano() <= erasure.EndedAt
+	})
 }
 
 func decodeRow(row query.Row) client.AuditRecord {

@@ -38,8 +38,7 @@ type Erasure struct {
 	SealedRules  []byte        `cbor:",omitempty"`
 	SealedValues []SealedValue `cbor:",omitempty"` // What it has collected from its rows. It only grows.
 	// AttributeHashes has one for the key of each attribute rule, and one for all patterns with a context.
-	// It outlasts the erasure only if that has ended after
-	// it has masked rows, and before it has masked the quotes of their values.
+	// It outlasts the erasure only if that has ended after it has masked rows, and before it has masked the quotes of their values.
 	AttributeHashes []uint64 `cbor:",omitempty"`
 	// HasUnfinishedMatches is true if it has ended after it has masked matches, and before it has masked their copies.
 	HasUnfinishedMatches bool `cbor:",omitempty"`

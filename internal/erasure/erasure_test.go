@@ -150,3 +150,26 @@ func TestMatchesOfALimitedErasureFitTheCatalogBeforeFinalization(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "many_matches_are_incomplete_before_finalization", violation)
 }
+
+type unregisteredCatalog struct{ Catalog }
+
+func (unregisteredCatalog) CheckRegistration() error {
+	return model.Errorf(model.CodeUnavailable, "the node has not registered")
+}
+
+// A node serves the RPC of a scan from the call of New on, which precedes the creation of its other services.
+func TestStartingNodeRefusesAScan(t *testing.T) {
+	record := keyRecord{ID: 1, Tenant: "payments", Key: redact.NewKey()}
+	keys, err := openKeyStore(t.TempDir())
+	if err != nil || keys.add(record) != nil {
+		t.Fatalf("the key is not stored: error=%v", err)
+	}
+	service := &Service{state: catalog.NewState(), keys: keys, options: Options{
+		Catalog:        unregisteredCatalog{},
+		ListRuleLabels: func(string) []redact.RuleLabels { panic("the node has no parser of rules yet") },
+	}}
+	erasure := catalog.Erasure{ID: record.ID, SealedRules: sealRules([]redact.Rule{{Luhn: true}}, record.Key)}
+	if _, err := service.runScanTask(t.Context(), scanTask{Erasure: erasure}); !model.HasCode(err, model.CodeUnavailable) {
+		t.Errorf("error=%v, expected code=%s", err, model.CodeUnavailable)
+	}
+}

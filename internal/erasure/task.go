@@ -94,7 +94,7 @@ func (s *Service) runScanTask(ctx context.Context, task scanTask) (_ scanResult,
 	scan := &partScan{Service: s, scanTask: task}
 	if task.Key != nil {
 		scan.masker, err = openMasker(&task.Erasure, task.Key)
-	} else {
+	} else if err = s.options.Catalog.CheckRegistration(); err == nil { // Until then, ListRuleLabels has no parser or rule file.
 		scan.masker, err = s.getMasker(ctx, &task.Erasure)
 	}
 	if err == nil && task.Erasure.Phase == catalog.ErasingRows && task.Erasure.MasksResults {

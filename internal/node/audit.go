@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/audit"
+	"github.com/epochstore/epochstore/internal/catalog"
 )
 
 const (
@@ -25,6 +26,7 @@ func (n *node) createAudit() {
 	n.auditStore = &audit.Store{
 		Catalog: n.control.State(), ResolveSnapshot: n.control.ResolveSnapshot, Queries: n.queries, Ingest: n.ingest.Write,
 		AcquireMaskers: n.erasures.AcquireMaskers, CheckCatalog: n.control.CheckRedactionRules,
+		IsRemoved: func() bool { return n.control.State().GetRetirementReason(n.control.Self().ID) == catalog.Removed },
 	}
 	if n.options.Config.Security.HasAudit() {
 		n.auditLog = audit.NewLog(audit.Options{

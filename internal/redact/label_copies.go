@@ -153,7 +153,7 @@ func (f *copyFinder) applyRule(ctx context.Context, rule *RuleLabels, input labe
 		}
 		// A label that a series passes on has the mask of that series.
 		if hasChange = true; (rule.ReadsLogs || value != input.before[name]) && f.overlapsMask(rule, value) &&
-			f.findRanges([]byte(value)) == nil && !f.isMaskedCopy(rule, name, value) {
+			!isPlaceholder(value) && f.findRanges([]byte(value)) == nil && !f.isMaskedCopy(rule, name, value) {
 			f.collector.add(AttributeValue{Kind: KindCopy, Text: hashLabel(name, value)})
 		}
 	}

@@ -155,9 +155,13 @@ func (m *Masker) collectSpanName(name, maskedName []byte) {
 
 // isQuotable reports whether text, without its key, says anything about a value.
 func isQuotable(text string) bool {
-	return len(text) >= minQuotedValueBytes && !strings.Contains(text, maskPrefix) &&
-		text != "true" && text != "false" && text != "null"
+	return len(text) >= minQuotedValueBytes && !strings.Contains(text, maskPrefix) && !isJSONLiteral(text)
 }
+
+func isJSONLiteral(text string) bool { return text == "true" || text == "false" || text == "null" }
+
+// isPlaceholder reports whether text, such as "-" or "null", identifies nobody even beside its key.
+func isPlaceholder(text string) bool { return trimPunctuation(text) == "" || isJSONLiteral(text) }
 
 // WithCollectedValues returns a Masker of derived data that knows all values of an erasure.
 func (m *Masker) WithCollectedValues(values []AttributeValue) *Masker {

@@ -5,6 +5,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 ## Open
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
+- [A canceled erasure makes later ones of other rules incomplete](canceled-erasure-makes-others-incomplete.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
@@ -576,6 +577,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One late record made a pinned investigation fail](pinned-investigation-late-record.md)
 - [A pinned listing changed between 200 and 400 with a merge](pinned-listing-fails-after-merge.md)
 - [A pipelined malformed request got no answer after a half-close](pipelined-malformed-request-gets-no-answer.md)
+- [A line with `user=-` made a limited erasure incomplete](placeholder-makes-erasure-incomplete.md)
 - [Two planners put both copies of a part on one node](planner-change-during-eviction-loses-parts.md)
 - [One node's shorter tier ages moved data for good](planner-tier-ages.md)
 - [A pod that was deleted during failed scrapes never ended](pod-deleted-during-failed-scrapes-never-ends.md)
@@ -629,6 +631,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Repeated remote write metadata was a duplicate](remote-write-metadata-expires.md)
 - [`admin remove` accepted a voter of the catalog](remove-accepts-catalog-voter.md)
 - [`admin remove` lost the last audit records of its node](removed-node-loses-audit-records.md)
+- [A removed node wrote an erased value into the audit](removed-node-stores-erased-value.md)
 - [A removed target without `up` stayed silent](removed-target-without-up-stays-silent.md)
 - [A label that a rule had renamed kept an erased value](renamed-label-keeps-erased-value.md)
 - [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
@@ -758,6 +761,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A live host's stalled logs counted as a scale-down](stalled-logs-count-as-scale-down.md)
 - [A stalled merge could write values after an erasure](stalled-merge-writes-unmasked.md)
 - [A starting node accepted a revoked token](starting-node-accepts-revoked-token.md)
+- [A starting node panicked in the scan of an erasure](starting-node-panics-in-erasure-scan.md)
 - [A starting node dropped webhooks and sign-outs, and stored unmasked audit records](starting-node-trusts-empty-catalog.md)
 - [The status was safe one failure before all reads stopped](status-ignores-catalog-quorum.md)
 - [The status ignored expired parts that a pin reads](status-ignores-pinned-parts.md)

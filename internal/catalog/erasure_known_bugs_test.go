@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
 )
 
 func TestErasureWaitsForNoSnapshotAfterItsBarrier(t *testing.T) {
@@ -32,4 +34,25 @@ func TestErasureWaitsForNoSnapshotAfterItsBarrier(t *testing.T) {
 		t.Errorf("the expired part=%d remains without a snapshot", flush.ID)
 	}
 	knownbugtest.ExpectFailure(t, "later_snapshot_delays_erasure", violation)
+}
+
+func TestCanceledErasureLeavesNoDoubtAfterACompleteOne(t *testing.T) {
+	f := newFixture(t)
+	part := f.addMergedPart()
+	f.beginErasure()
+	f.updateErasure(ErasureCommand{Mask: &MaskCommand{
+		Input: part.ID, Output: f.reservePart(1, model.Hot), SealedValues: []SealedValue{{Kind: redact.KindMatch}},
+	}})
+	f.updateErasure(ErasureCommand{Cancels: true})
+	repeat := Erasure{ID: testErasureID + 1, Selector: f.getErasure().Selector, SealedRules: []byte("sealed")}
+	f.mustApply(Command{Erasure: &ErasureCommand{Begin: &repeat}})
+	for repeat.IsRunning() {
+		f.mustApply(Command{Erasure: &ErasureCommand{ID: repeat.ID, Step: repeat.Step, EndsStep: true}})
+		repeat, _ = f.state.GetErasure(repeat.ID)
+	}
+	var violation error
+	if f.state.HasUnfinishedMatches(&repeat.Selector) {
+		violation = errors.New("later erasures of any rule lack the matches of the canceled one")
+	}
+	knownbugtest.ExpectFailure(t, "canceled_erasure_makes_others_incomplete", violation)
 }
