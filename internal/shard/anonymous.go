@@ -41,25 +41,10 @@ func (a *attempt) selectSessionLocked() {
 			header.SpilledMark = a.findSpilledLocked(hashNumberingKey(header.Stream, false))
 		}
 	case stream != nil && stream.IsNumbered:
-	case stream != nil && stream.IsHeaderless, hasOtherKindInFlight, a.hasOwnNumbering,
+	case stream != nil && stream.IsHeaderless, hasOtherKindInFlight,
 		a.hasSessionLocked(numberedSessionSuffix), a.isSpilledLocked(hashNumberingKey(header.Stream, false)):
 		header.Stream.Session += numberedSessionSuffix
 	}
-}
-
-// beginsOtherNumberingLocked reports whether refusal is the conflict of sequence 1 with a batch that can have had no
-// headers, because it precedes the marks. The sender then moves at once, since a later mark would move it in mid-stream.
-// It can add an unanswered query.
-func (a *attempt) beginsOtherNumberingLocked(refusal error) bool {
-	header := a.header
-	if !model.HasCode(refusal, model.CodeConflict) || a.hasOwnNumbering || header.Sequence != 1 || !header.SetsNumbering ||
-		!a.batch.isAnonymous || header.Stream.Session != a.session {
-		return false
-	}
-	if stream := a.table.Streams[header.Stream]; stream != nil {
-		return !stream.IsNumbered && !stream.IsAnonymous // Only a numbered batch sets the latter.
-	}
-	return !a.isSpilledLocked(hashNumberingKey(header.Stream, true))
 }
 
 // inheritSequenceLocked returns the sequence from which a batch begins its stream. One that selectSessionLocked has

@@ -44,8 +44,6 @@ type attempt struct {
 	comparison *rowComparison
 	done       chan struct{} // See trackComparisonLocked.
 	isResent   bool          // See moveToResentSession.
-
-	hasOwnNumbering bool // See beginsOtherNumberingLocked.
 }
 
 // decision is the outcome of one check of a batch. With all fields zero, the batch is new and next in sequence.
@@ -97,7 +95,6 @@ func (a *attempt) run(ctx context.Context) (Receipt, error) {
 		}
 		a.unanswered = a.unanswered[:0]
 		outcome := a.decideLocked()
-		beginsOtherNumbering := a.beginsOtherNumberingLocked(outcome.err)
 		var doubt rowDoubt
 		if outcome.duplicateSequence != 0 {
 			batch.firstCounts = a.findFirstCountsLocked()
@@ -122,8 +119,6 @@ func (a *attempt) run(ctx context.Context) (Receipt, error) {
 			err = batch.RefusalIfNew
 		case outcome.mustWait && (outcome.err == nil || !a.isGapFinal):
 			err = a.waitLocked(ctx, outcome.err != nil)
-		case beginsOtherNumbering:
-			a.hasOwnNumbering = true
 		case outcome.err != nil:
 			err = outcome.err
 		case batch.hasProvisionalKey:

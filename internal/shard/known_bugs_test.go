@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"math"
 	"testing"
 
@@ -32,4 +33,14 @@ func TestNewSenderWhoseBatchOvertakesItsFirstAfterAnUpgradeIsStored(t *testing.T
 	_, _ = cluster.send(t, newTestBatch(Metadata{IsAnonymous: true, Sequence: 2}, "a", 3)) // It should get a gap error.
 	_, err := cluster.send(t, newTestBatch(Metadata{IsAnonymous: true, Sequence: 1}, "a", 2))
 	knownbugtest.ExpectFailure(t, "new_sender_continues_unmarked_stream", err)
+}
+
+func TestNewSenderAfterAnUpgradeIsNotMovedInMidStream(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.mustSend(t, newTestBatch(Metadata{IsAnonymous: true}, "a", 0))
+	cluster.raiseVersion()
+	_, firstErr := cluster.send(t, newTestBatch(Metadata{IsAnonymous: true, Sequence: 1}, "a", 1))
+	cluster.mustSend(t, newTestBatch(Metadata{IsAnonymous: true}, "a", 2))
+	_, secondErr := cluster.send(t, newTestBatch(Metadata{IsAnonymous: true, Sequence: 2}, "a", 3))
+	knownbugtest.ExpectFailure(t, "new_sender_continues_unmarked_stream", errors.Join(firstErr, secondErr))
 }

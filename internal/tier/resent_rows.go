@@ -122,15 +122,11 @@ func (s *Store) findResentRowsInBlock(
 		if err != nil {
 			return err
 		}
-		aliases, err := newSourceAliases(s.Catalog.State(), rows)
-		if err != nil {
-			return err
-		}
 		hashes := hashComparedRows(rows)
 		removedCounts := countRemovedRows(hashes, removedHashes)
-		rows, allHashes := appendRemovedRows(aliases.replaceSources(rows), hashes, removedCounts)
+		rows, allHashes := appendRemovedRows(rows, hashes, removedCounts)
 		// A group has the rows of several batches, of which only some can have been resent.
-		matchedRows, err := s.FindStoredRows(ctx, rows, RowQuery{AcceptsPartialGroups: true, returnedPart: entry, aliases: aliases})
+		matchedRows, err := s.FindStoredRows(ctx, rows, RowQuery{AcceptsPartialGroups: true, returnedPart: entry})
 		resentRows = selectUnusedMatches(hashes, gatherHashes(allHashes, matchedRows), removedCounts)
 		resentHashes = gatherHashes(hashes, resentRows)
 		slices.Sort(resentHashes)

@@ -53,7 +53,7 @@ func hashOrigin(origin []byte) xxh3.Uint128 {
 	return xxh3.Hash128(slices.Concat(identity, wire.AppendBytes(nil, source), rest))
 }
 
-// hashSender hashes the source of an origin. A rule changes it only if it is derived: see sourceAliases.
+// hashSender hashes the source of an origin. A mask changes it only if it is derived from the host.
 func hashSender(origin []byte) xxh3.Uint128 {
 	_, source, _ := splitOrigin(origin)
 	return xxh3.Hash128(source)
@@ -88,8 +88,7 @@ type RowQuery struct {
 	// AddUnverifiedRows, if set, gets the number of returned rows whose stored row can also be that of another series.
 	AddUnverifiedRows func(rowCount int)
 
-	returnedPart *catalog.Part  // Set by FindResentRows. It selects the parts from its catalog.Absence.ResendEpoch on.
-	aliases      *sourceAliases // Set by FindResentRows, which has applied them to the searched rows.
+	returnedPart *catalog.Part // Set by FindResentRows. It selects the parts from its catalog.Absence.ResendEpoch on.
 }
 
 // rowSearch is the state of FindStoredRows.
@@ -341,7 +340,7 @@ func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
 			return err
 		}
 		var candidateRows []uint32
-		for row, isCandidate := range mapOrigins(r.aliases.replaceSources(rows), r.isCandidateOrigin) {
+		for row, isCandidate := range mapOrigins(rows, r.isCandidateOrigin) {
 			if _, exists := slices.BinarySearch(r.times, rows.GetTimes()[row]); exists && isCandidate {
 				candidateRows = append(candidateRows, uint32(row))
 			}
@@ -352,7 +351,7 @@ func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
 		if rows, err = reader.ReadRows(ctx, index, nil, candidateRows); err != nil {
 			return err
 		}
-		r.addCandidates(r.aliases.replaceSources(rows))
+		r.addCandidates(rows)
 	}
 	return nil
 }

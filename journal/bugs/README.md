@@ -23,6 +23,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A limited erasure of over 256 matches is incomplete before `finalize-upgrade`](many-matches-are-incomplete-before-finalization.md)
+- [A returned part doubled resent records whose source a rule had changed](masked-host-doubles-returned-part.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
 - [A chance pause ends sparse failures](pause-ends-sparse-failures.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
@@ -511,7 +512,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A mask restarted an alert, or kept its incident open](mask-changes-identity-of-alert.md)
 - [A mask made a JSON body invalid](mask-makes-json-body-invalid.md)
 - [A masked label matched another series](mask-matches-other-series.md)
-- [A returned part doubled resent records whose source a rule had changed](masked-host-doubles-returned-part.md)
 - [A changed mask hid the stored rows of a resend](masked-retry-doubles.md)
 - [A masked series counted as a new one](masked-series-counts-twice.md)
 - [A returned part doubled resent points whose service a rule had masked](masked-service-doubles-returned-points.md)

@@ -1,6 +1,6 @@
 # A returned part doubled resent records whose source a rule had changed
 
-Status: fixed
+Status: open
 
 **Found by** an independent model tester (`masked_host_resend_doubles_returned_part`), in the fix of [the return of an accepted loss](accepted-loss-returns-after-resend.md).
 
@@ -8,12 +8,14 @@ Status: fixed
 
 **Cause.** The source of such a batch is its host, or a shared source while a rule masks that. The comparison at the return required equal sources.
 
-**Fix.** On both sides, it replaces such a source by the host under the tenant's current and former rules.
+**Failed attempts** (`changed_host_rule_doubles_returned_part`).
 
-**Failed attempt.** Taking the masked host for the source of the resend passed a unit test with that assumption, and doubled the records on processes.
+- Taking the masked host for the source of the resend passed a unit test with that assumption, and doubled the records on processes.
+- Replacing such a source on both sides by the host under the current and former rules fixed 2 of another tester's 13 sequences of rules, and broke 6. The mask of a masked host differs from that of the
+  original. It was undone.
 
-**Rejected.** Ignoring the source would remove the equal records of another sender.
+**Rejected.** Ignoring the source would remove the equal records of another sender. An exact fix must store whether a source was derived.
 
-**Cost.** In a tenant that has had rules, the comparison masks the origins of each block that it reads.
+**Cost.** None.
 
-**Test.** `TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged`, whose cases with a derived source failed without the fix.
+**Test.** In `TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged`, the cases with a derived source are expected to fail.

@@ -8,13 +8,11 @@ Status: open
 
 **Cause.** A stream without a mark counted as the numbered sender's, and a 409 marks nothing.
 
-**Fix.** A batch with sequence 1 and no stated source that would get 409 from a stream without a numbered mark begins `@numbered`.
-
-**Remaining** (`new_sender_continues_unmarked_stream`). A batch that overtakes the first and has the next number of the old stream is the same data as the next batch of an old sender, so the earlier ones get 409.
-A sender that states the host as its source, or has skipped a 409 from before the finalization, can still be moved in mid-stream. It continues once it resends from the expected sequence.
+**Failed attempt** (`new_sender_continues_unmarked_stream`). A batch with sequence 1 and no stated source that would get 409 from a stream without a numbered mark began `@numbered`. Another tester showed that
+this also moved an existing numbered sender, whose exact retries were then stored twice: a stream of 0.5.0 does not tell which kind of batch took a number. It was undone, since a refusal doubles nothing.
 
 **Rejected.** Moving at a conflict of any number would turn the 409 of an old numbered sender into a lasting 503.
 
-**Cost.** One more lookup for a conflict of sequence 1 with a spilled stream.
+**Cost.** None. The sender continues once it resends from the expected sequence.
 
-**Test.** `TestNewNumberedSenderLeavesAnUnmarkedStreamWithItsFirstBatch`, whose headerless cases failed without the fix. `TestNewSenderWhoseBatchOvertakesItsFirstAfterAnUpgradeIsStored` is expected to fail.
+**Test.** `TestNewSenderAfterAnUpgradeIsNotMovedInMidStream` and `TestNewSenderWhoseBatchOvertakesItsFirstAfterAnUpgradeIsStored` are expected to fail.

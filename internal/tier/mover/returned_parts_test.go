@@ -325,7 +325,11 @@ func TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged(t *testing.T) {
 				return blocktest.Build("a", model.Logs, row)
 			}
 			s.returnAfterResend(buildAttempt(testCase.lost), func() *block.Block { return buildAttempt(testCase.resent) })
-			requireSuccess(t, s.checkRowCount(testCase.expectedCount))
+			if err := s.checkRowCount(testCase.expectedCount); testCase.lost.source == "" && testCase.expectedCount == 1 {
+				knownbugtest.ExpectFailure(t, "changed_host_rule_doubles_returned_part", err)
+			} else {
+				requireSuccess(t, err)
+			}
 		})
 	}
 }
