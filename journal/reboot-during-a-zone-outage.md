@@ -25,7 +25,7 @@ Let X go down before it has noticed the zone's silence, and compare two historie
    machines. Then they lose power, and X returns with its disk from the first moment.
 
 X, B and C have the same disks and messages in both. Continuing loses the batch in the second, so they must wait in the first. The exposure is
-the time to notice silence, 0.5 to 1.5 s, plus an fsync and a round trip. Witnesses outside the group could close it in clusters of over five
+the time to notice silence, 0.5 to 1.5 s, plus an fsync and two round trips. Witnesses outside the group could close it in clusters of over five
 nodes, if commits without B and C needed them. That is not built.
 
 X also waits if it was already down, and not yet replaced, when the zone failed. a1 and a2 could have suspended X, but X's return would then

@@ -299,3 +299,27 @@ func TestAPausedNodeSuspendsVotersOnlyAfterTheirTimeToRespond(t *testing.T) {
 		t.Errorf("the suspension followed the pause after delay=%s, expected at least %s", delay, voterSilenceTimeout)
 	}
 }
+
+// The polls of a node that is cut off become overdue one by one. Nobody could release a suspension from that time.
+func TestSuspensionNeedsWitnessesThatAnswerDuringTheSilence(t *testing.T) {
+	c := startFiveVoters(t)
+	silent, isolated, witnesses := c.nodes[:2], c.nodes[2], c.nodes[3:]
+	c.partitionNode(isolated, slices.Concat(silent, witnesses)...)
+	c.waitUntil("all other voters are silent, and no pause is recent", func() bool {
+		return isolated.checkReplica(func(r *replica) bool {
+			if _, responding := r.partitionVoters(); len(responding) > 0 || time.Since(r.host.pauses.resumeTime) < voterSilenceTimeout {
+				return false
+			}
+			for _, witness := range witnesses {
+				r.host.pollTimes.Store(witness.peer.ID, time.Now().Add(-pollInterval))
+			}
+			if r.tickSuspension(); r.store.state.Suspension != nil {
+				t.Errorf("suspension=%+v has witnesses that are cut off", *r.store.state.Suspension)
+			}
+			return true
+		})
+	})
+	stopNodes(silent...)
+	c.network.Heal()
+	isolated.waitForSuspension(witnesses...)
+}

@@ -39,8 +39,9 @@ type replica struct {
 	rejoin     rejoin
 
 	// promptFollowers has a replica ID, or zero, for each follower that a commit needs. See deferral.
-	promptFollowers []uint64
-	suspensionPhase suspensionPhase
+	promptFollowers  []uint64
+	suspensionPhase  suspensionPhase
+	silenceStartTime time.Time // See verifyWitnesses. It is zero unless a suspension is due.
 
 	isDirty          bool
 	isStopped        bool

@@ -166,9 +166,13 @@ func (r *replica) suspendSilentVoters() {
 	}
 	if state.Suspension == nil {
 		if len(silent) != suspendedVoterCount || len(witnesses) != suspendedVoterCount {
+			r.silenceStartTime = time.Time{}
 			return
 		}
-		witnesses = h.addZoneWitness(witnesses)
+		if !r.verifyWitnesses(witnesses) {
+			return
+		}
+		witnesses, r.silenceStartTime = h.addZoneWitness(witnesses), time.Time{}
 	}
 	if r.processReady(); r.isStopped { // The effects of the messages so far must precede the suspension in the log.
 		return
@@ -184,6 +188,21 @@ func (r *replica) suspendSilentVoters() {
 			r.suspensionPhase = suspensionAnnounced
 			r.notifyWitnesses()
 		}
+	})
+}
+
+// verifyWitnesses reports whether witnesses have answered since the other voters became silent. Otherwise they can be cut
+// off too, and could not release a suspension. The first call polls them.
+func (r *replica) verifyWitnesses(witnesses []model.Peer) bool {
+	h := r.host
+	if r.silenceStartTime.IsZero() {
+		r.silenceStartTime = time.Now()
+		for _, peer := range witnesses {
+			h.goroutines.Go(func() { h.pollPeer(h.ctx, h.resolvePeer(peer)) })
+		}
+	}
+	return !slices.ContainsFunc(witnesses, func(peer model.Peer) bool {
+		return !h.GetOutgoingPollTime(peer.ID).After(r.silenceStartTime)
 	})
 }
 

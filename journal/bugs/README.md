@@ -768,6 +768,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The status named only one of two awaited nodes](status-names-one-awaited-node.md)
 - [A Go `Stream` of a host with an unusual name lost its source](stream-of-non-ascii-host.md)
 - [Suspected losses that did not occur](suspected-storage-losses.md)
+- [A node that was being cut off suspended voters before witnesses that it could not reach](suspension-with-unreachable-witnesses.md)
 - [A table printed the aggregate in the group's column](table-mixes-group-and-aggregate.md)
 - [Log text could reverse its line in a terminal or a report](text-reverses-its-line.md)
 - [The store's own refusals counted as the senders' silence](throttled-collector-completes-windows.md)
