@@ -65,7 +65,8 @@ type Erasure struct {
 	FirstChangeEpoch model.EpochNumber `cbor:",omitempty"`
 	LastChangeEpoch  model.EpochNumber `cbor:",omitempty"`
 	ChangedRows      Selector          `cbor:",omitzero"` // A superset of the tenant's masked rows. See Selector.Include.
-	// BarrierEpoch is the first epoch that reads no unmasked row of the scans that have ended.
+	// BarrierEpoch is the first epoch that reads no unmasked row of the scans that have ended. In DeletingCopies, it
+	// is at least that of findLastExpiryEpoch.
 	BarrierEpoch model.EpochNumber `cbor:",omitempty"`
 	// MaskedEpoch is set in DeletingCopies. A part that has ended later has no unmasked row.
 	MaskedEpoch model.EpochNumber `cbor:",omitempty"`
@@ -329,6 +330,24 @@ func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
 	}
 }
 
+// AwaitsDeletionOf reports whether part has ended, and DeletingCopies lasts until it is deleted.
+func (e *Erasure) AwaitsDeletionOf(part *Part) bool {
+	return !part.IsLive() && part.EndEpoch <= e.MaskedEpoch &&
+		(e.Selector.Matches(part) || e.GetScanSelector().Matches(part) || e.HasDerivedRows(part))
+}
+
+// findLastExpiryEpoch returns the first epoch whose pins by the tenant of erasure retain no part that it awaits. Such a
+// part can have expired since the scan of the rows.
+func (c *contents) findLastExpiryEpoch(erasure *Erasure) (epoch model.EpochNumber) {
+	hasTenant := func(segment model.Segment) bool { return segment.Tenant == erasure.Selector.Tenant }
+	for _, part := range c.parts.ended {
+		if !part.IsMerged && erasure.AwaitsDeletionOf(part) && (part.hasHistory() || slices.ContainsFunc(part.Segments, hasTenant)) {
+			epoch = max(epoch, part.EndEpoch)
+		}
+	}
+	return epoch
+}
+
 func (c *contents) endErasureStep(erasure *Erasure) {
 	for _, part := range c.parts.byID.Scan {
 		// An object can have returned since the coordinator has listed the pending parts.
@@ -351,6 +370,7 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 	case ErasingDerived:
 		if erasure.MaskedEpoch = c.getNextEpochNumber(); c.ClusterVersion >= model.Version060 {
 			erasure.DeletionIndex = c.Index
+			erasure.BarrierEpoch = max(erasure.BarrierEpoch, c.findLastExpiryEpoch(erasure))
 		}
 		erasure.LacksEarlierValues = erasure.LacksEarlierValues && c.hasDerivedRows(erasure)
 	case DeletingCopies:

@@ -11,14 +11,14 @@ import (
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
-func TestErasureWaitsForNoSnapshotAfterItsBarrier(t *testing.T) {
+func TestErasureWaitsForNoSnapshotOfAnotherTenant(t *testing.T) {
 	f := newFixture(t)
 	f.beginErasure()
 	f.updateErasure(ErasureCommand{EndsStep: true})
 	f.updateErasure(ErasureCommand{RevokesSnapshots: true})
 	flush := f.flushPart()
 	f.seal(time.Second)
-	snapshot := f.pin(24 * time.Hour)
+	f.mustApply(Command{Pin: &PinCommand{Tenant: "other", Lease: model.Day, MaxPins: 1}})
 	f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{flush.ID}}})
 	f.seal(time.Second)
 	for f.getErasure().Phase != DeletingCopies {
@@ -26,14 +26,10 @@ func TestErasureWaitsForNoSnapshotAfterItsBarrier(t *testing.T) {
 	}
 	f.expireRecentEpochs()
 	var violation error
-	if part, erasure := f.state.GetPart(flush.ID), f.getErasure(); part != nil && part.EndEpoch <= erasure.MaskedEpoch {
-		violation = fmt.Errorf("a snapshot after barrier_epoch=%d keeps the expired part=%d", erasure.BarrierEpoch, part.ID)
+	if parts := f.state.ListParts(f.getErasure().AwaitsDeletionOf); len(parts) > 0 {
+		violation = fmt.Errorf("the snapshot of another tenant keeps the expired part=%d", parts[0].ID)
 	}
-	f.mustApply(Command{Release: &ReleaseCommand{Pin: f.parseID(snapshot.ID).CatalogIndex}})
-	if f.expireRecentEpochs(); f.state.GetPart(flush.ID) != nil {
-		t.Errorf("the expired part=%d remains without a snapshot", flush.ID)
-	}
-	knownbugtest.ExpectFailure(t, "later_snapshot_delays_erasure", violation)
+	knownbugtest.ExpectFailure(t, "other_tenant_delays_erasure", violation)
 }
 
 func TestCanceledErasureLeavesNoDoubtAfterACompleteOne(t *testing.T) {

@@ -175,17 +175,11 @@ func (s *step) checkDeletion(ctx context.Context) error {
 }
 
 func (s *step) checkReplacedParts() error {
-	erasure := &s.erasure
-	parts := s.state.ListParts(func(entry *catalog.Part) bool {
-		return !entry.IsLive() && entry.EndEpoch <= erasure.MaskedEpoch &&
-			(erasure.Selector.Matches(entry) || erasure.GetScanSelector().Matches(entry) ||
-				erasure.HasDerivedRows(entry))
-	})
-	if len(parts) == 0 {
+	if len(s.state.ListParts(s.erasure.AwaitsDeletionOf)) == 0 {
 		return nil
 	}
-	return fmt.Errorf("replaced parts, which are kept for %s after their last read; an expired flush is also kept for "+
-		"later snapshots and those of other tenants, until they end", catalog.RecentEpochLifetime)
+	return fmt.Errorf("replaced parts, which are kept for %s after their last read; an expired part is also kept for "+
+		"the snapshots from before its expiry, and a flush for those of other tenants; release or revoke them", catalog.RecentEpochLifetime)
 }
 
 func (s *step) checkWrites(ctx context.Context) error {

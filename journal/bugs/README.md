@@ -19,7 +19,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Failures in some counters of proxies give `no_anomaly`](investigation-unknown-outcome-metrics.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [`irate` spikes when a process replaces another within one export interval](irate-spikes-at-short-overlap.md)
-- [An erasure waits for a snapshot from after its masks](later-snapshot-delays-erasure.md)
+- [An erasure waits for the snapshots of expired parts](later-snapshot-delays-erasure.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A limited erasure of over 256 matches is incomplete before `finalize-upgrade`](many-matches-are-incomplete-before-finalization.md)

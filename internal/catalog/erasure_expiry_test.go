@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+func TestErasureRevokesALaterSnapshotOnlyIfThatRetainsAnExpiredPart(t *testing.T) {
+	for _, testCase := range []struct{ isFlush, expires, revokes bool }{
+		{true, true, true}, {false, true, true}, {true, true, false}, {true, false, true}, {false, false, true},
+	} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			f := newFixture(t)
+			part := f.addMergedPart()
+			f.beginErasure()
+			f.updateErasure(ErasureCommand{EndsStep: true})
+			if testCase.revokes {
+				f.updateErasure(ErasureCommand{RevokesSnapshots: true})
+			}
+			if testCase.isFlush {
+				part = f.flushPart()
+			}
+			f.seal(time.Second)
+			earlier := f.pin(model.Day)
+			if testCase.expires {
+				f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{part.ID}}})
+			} else {
+				f.mustApply(f.buildMerge(part))
+			}
+			f.seal(time.Second)
+			later := f.pin(model.Day)
+			for f.getErasure().Phase != DeletingCopies {
+				f.updateErasure(ErasureCommand{EndsStep: true})
+			}
+			f.expireRecentEpochs()
+			parts := f.state.ListParts(f.getErasure().AwaitsDeletionOf)
+			if expected := testCase.expires && !testCase.revokes; (len(parts) > 0) != expected {
+				t.Errorf("awaited_parts=%+v, expected is_waiting=%t", parts, expected)
+			}
+			_, err := f.state.GetSnapshot(testTenant, f.parseID(earlier.ID))
+			if expected := testCase.expires && testCase.revokes; model.HasCode(err, model.CodeGone) != expected {
+				t.Errorf("the earlier snapshot has error=%v, expected is_revoked=%t", err, expected)
+			}
+			if _, err := f.state.GetSnapshot(testTenant, f.parseID(later.ID)); err != nil {
+				t.Errorf("the later snapshot has error=%v", err)
+			}
+		})
+	}
+}
