@@ -3,6 +3,8 @@ package tier
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 )
@@ -30,10 +32,11 @@ func (r *RemovedRows) canShareResends(other *catalog.Part) bool {
 		r.entry.AllRowsEpoch < other.Absence.ResendEpoch && other.AllRowsEpoch < r.entry.Absence.ResendEpoch
 }
 
+// hashComparedRows includes the tenant and signal, because the hashes are compared across blocks.
 func hashComparedRows(rows *block.Block) []uint64 {
-	hashes := make([]uint64, rows.RowCount)
+	hashes, blockHash := make([]uint64, rows.RowCount), xxh3.HashStringSeed(rows.Tenant, uint64(rows.Signal))
 	for row, hash := range (&rowSearch{}).hashRows(rows) {
-		hashes[row] = hash.Lo
+		hashes[row] = hash.Lo ^ blockHash
 	}
 	return hashes
 }

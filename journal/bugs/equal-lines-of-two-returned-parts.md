@@ -10,6 +10,7 @@ Status: open
 
 **Fix.** The planner keeps the hashes of the removed rows while an absent part overlaps their times. A later comparison removes only the matches beyond those.
 Parts of which one can have the resends of the other share no count, because their equal rows are one record.
+At first the hashes lacked the tenant, so that equal rows of another tenant doubled a resend. A second tester found that.
 
 **Remaining.** The hashes are only in the planner's memory, so a restart or a new planner between two returns repeats the loss (`equal_lines_of_two_returned_parts`).
 So does a backup and restore of parts that already have resends, which erases the order of their epochs.
@@ -19,4 +20,4 @@ The hashes are too large for the catalog. An object for them, or a rewrite of th
 
 **Cost.** 8 bytes of the planner's memory for each removed row, outside the memory budget.
 
-**Test.** `TestResentRowReplacesARowOfOnlyOnePart` failed without the fix. `TestLostResendIsRemovedLikeItsLostOriginal` is its opposite. `TestResentRowReplacesARowOfOnlyOnePartAcrossARestart` is expected to fail.
+**Test.** `TestResentRowReplacesARowOfOnlyOnePart` and `TestEqualRowsOfAnotherTenantUseUpNoResend` failed without their fixes. `TestLostResendIsRemovedLikeItsLostOriginal` is its opposite. `TestResentRowReplacesARowOfOnlyOnePartAcrossARestart` is expected to fail.

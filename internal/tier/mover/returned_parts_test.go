@@ -265,6 +265,31 @@ func TestResentRowReplacesARowOfOnlyOnePartAcrossARestart(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "equal_lines_of_two_returned_parts", s.checkRowCount(6))
 }
 
+func TestEqualRowsOfAnotherTenantUseUpNoResend(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	buildTenantRows := func(tenant string) *block.Block {
+		return blocktest.Build(tenant, model.Logs, blocktest.Row{"time": s.lineTime, "service": "a"})
+	}
+	s.flush(0, buildTenantRows("a"), buildTenantRows("b"))
+	s.compact()
+	var restoreFunctions []func()
+	for _, entry := range s.listLiveParts() {
+		restoreFunctions = append(restoreFunctions, s.loseObject(entry))
+	}
+	for _, tenant := range []string{"a", "b"} {
+		waittest.WaitForSuccess(t, waitTimeout, func() error {
+			_, err := s.nodes[1].store.FindStoredRows(t.Context(), buildTenantRows(tenant), tier.RowQuery{})
+			return err
+		})
+	}
+	s.flush(0, buildTenantRows("a"), buildTenantRows("b"))
+	for _, restoreObject := range restoreFunctions {
+		restoreObject()
+	}
+	s.waitForAbsentCount(0)
+	requireSuccess(t, s.checkRowCount(2))
+}
+
 func TestLostResendIsRemovedLikeItsLostOriginal(t *testing.T) {
 	s := newLossScenario(t, Options{})
 	restoreOriginal := s.loseObject(s.storeLines("ab"))
