@@ -66,7 +66,9 @@ func (a *verificationStage) confirmBusiestInstance(ctx context.Context, symptom 
 	case symptom.FullestInstance.Key != "" || symptom.HasFallenToLimit():
 		return current.GetLevel() >= minShiftShare*symptom.Limit, nil
 	case symptom.Kind == detect.Saturation:
-		return (current.GetLevel()-symptom.Baseline)/(symptom.Current-symptom.Baseline) >= minShiftShare, nil
+		const maxRelativeError = 0.01 // After a first limit, the use can have shifted by less than its noise.
+		return (current.GetLevel()-symptom.Baseline)/(symptom.Current-symptom.Baseline) >= minShiftShare ||
+			math.Abs(current.GetLevel()-symptom.Current) <= maxRelativeError*symptom.Current, nil
 	}
 	// The worst process of the baseline shows how much the processes differ by chance, or always.
 	baseline, err := readLevel(a.scope.GetBaselineTimes(symptom), 10*minute)

@@ -380,3 +380,38 @@ func TestTheUseBeforeAFirstLimitHidesNoFullPod(t *testing.T) {
 		checkCauses(t, data.analyzeAt(t, 0, Request{Service: "payments"}), expected)
 	}
 }
+
+// analyzeFirstMemoryLimit replaces 3 pods with oldUseBytes and no limit by ones with a limit, which the last reaches at faultStart.
+func analyzeFirstMemoryLimit(t *testing.T, oldUseBytes, faultStart float64) *report.Result {
+	t.Helper()
+	data := newTelemetry()
+	for pod := range 6 {
+		start, end, instance := -3600.0, -500+20*float64(pod%3), testInstance{service: "payments", index: pod}
+		if pod >= 3 {
+			start, end = end-15, 0
+		}
+		for seconds := start + 7; seconds < end; seconds += 60 {
+			use := selectValue(pod < 3, oldUseBytes, selectValue(pod == 5 && seconds > faultStart, 4.92e8+1e4*(faultStart-seconds), 2.6e8))
+			if data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": containerUseName, "value": use}); pod >= 3 {
+				data.addRow(model.Metrics, instance, seconds, blocktest.Row{"name": containerLimitName, "value": 5e8})
+			}
+		}
+	}
+	return data.analyzeAt(t, 0, Request{})
+}
+
+func TestTheFullPodIsBlamedIfItsUseHasFallenToAFirstLimit(t *testing.T) {
+	t.Parallel()
+	for _, faultStart := range []float64{-400, -300, -200} {
+		checkCauses(t, analyzeFirstMemoryLimit(t, 7e8, faultStart), "payments host map[host.name:payments-5]")
+	}
+}
+
+func TestAFullPodIsFoundIfItsUseEqualsThatBeforeAFirstLimit(t *testing.T) {
+	t.Parallel()
+	for oldUseBytes := 5.2e8; oldUseBytes <= 5.4e8; oldUseBytes += 2e6 {
+		if result := analyzeFirstMemoryLimit(t, oldUseBytes, -400); len(result.Causes) != 1 {
+			t.Errorf("old_use_bytes=%g: summary=%q, expected one cause", oldUseBytes, result.Summary)
+		}
+	}
+}

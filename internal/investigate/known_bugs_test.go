@@ -184,3 +184,50 @@ func TestKnownBugAChancePauseEndsSparseFailures(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "investigation_pause_ends_sparse_failures", violation)
 }
+
+// analyzeQueues has a point of each of 40 queues every 15 s, unless getLag is negative.
+func analyzeQueues(t *testing.T, getLag func(queueIndex int, seconds float64) float64) *report.Result {
+	t.Helper()
+	data := newTelemetry()
+	for seconds := -1799.0; seconds < 0; seconds += 15 {
+		for queueIndex := range 40 {
+			if lag := getLag(queueIndex, seconds); lag >= 0 {
+				data.addRow(model.Metrics, testInstance{service: "payments"}, seconds,
+					blocktest.Row{"name": "kafka_consumergroup_lag", "attr.topic": fmt.Sprint("topic-", queueIndex), "value": lag})
+			}
+		}
+	}
+	return data.analyzeAt(t, 0, Request{})
+}
+
+func TestKnownBugsOfTheMeanOfQueues(t *testing.T) {
+	t.Parallel()
+	knownbugtest.ExpectFailure(t, "investigation_one_of_several_queues", compareCauses(analyzeQueues(t, func(queueIndex int, seconds float64) float64 {
+		return selectValue(queueIndex == 0, 20+2*max(seconds+600, 0), 0)
+	}), paymentsCause))
+	knownbugtest.ExpectFailure(t, "investigation_changed_set_of_queues", compareCauses(analyzeQueues(t, func(queueIndex int, seconds float64) float64 {
+		return selectValue(queueIndex == 0, 500, newStep(-600, 0, -1)(seconds))
+	}), ""))
+}
+
+func TestKnownBugADrainedHostIsBlamedIfOthersDropSpans(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-2400, -1, 3) {
+		caller, callee := data.drawHop("gateway", 2, 0), data.drawHop("ledger", 4, 0)
+		hasFailed := seconds > -400 && callee.index == 0
+		if seconds > -600 {
+			callee.index = 1 + data.IntN(3)
+		}
+		if !hasFailed && (seconds < -600 || data.Float64() > 0.2) {
+			data.addRequest(seconds, caller, callee)
+			continue
+		}
+		status := selectValue(hasFailed, 502, 200)
+		call := newHTTPSpan("POST", semconv.KindClient, status)
+		call["attr.peer.service"] = "ledger"
+		request := data.addSpan(caller.testInstance, nil, newHTTPSpan(caller.name, semconv.KindServer, status), seconds, seconds+0.04)
+		data.addSpan(caller.testInstance, request, call, seconds+0.01, seconds+0.03)
+	}
+	knownbugtest.ExpectFailure(t, "investigation_drain_beside_dropped_spans", compareFirstCause(data.analyze(t, Request{}), "ledger service"))
+}

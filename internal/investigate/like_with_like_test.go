@@ -220,6 +220,9 @@ func TestEachQueueAndPoolIsComparedWithItself(t *testing.T) {
 		"full young generation in OpenTelemetry": {"jvm.memory.pool.name", "", []series{
 			{"jvm.memory.used", "Eden Space", 5e6, 17e6}, {"jvm.memory.limit", "Eden Space", 17e6, 17e6},
 		}},
+		"young generation that fills the heap": {"pool", "payments resource map[]", []series{
+			{heapUse, "ZGC Young Generation", 1e8, 3.8e8}, {heapLimit, "ZGC Young Generation", 4e8, 4e8},
+		}},
 		"full code heap": {"id", "", []series{
 			{heapUse, "CodeHeap", 2e6, 5.7e6}, {heapLimit, "CodeHeap", 5.8e6, 5.8e6}, {heapUse, "Classes", 1e7, 1e7}, {heapLimit, "Classes", 1e9, 1e9},
 		}},

@@ -72,25 +72,30 @@ func measureSpanRate(timeline *changepoint.Timeline, cells []summary.SpanCell, i
 }
 
 // measureRemainingDemand returns the share of the requests in rollups that remain during loss, at most 1. It is the least
-// share of all requests, and of each operation that is frequent enough to have made half of the lost calls. An operation
-// has lost no more requests than all together, because a release can rename it.
+// share of all requests, and of each operation that is frequent enough to have made half of the lost calls. The requests of
+// new operations remain, because a release can rename one.
 func measureRemainingDemand(timeline *changepoint.Timeline, rollups *summary.Summary, loss *detect.Symptom) float64 {
 	var total callRates
 	var frequent []callRates
+	var newRate float64
 	for _, operation := range rollups.Operations {
 		if operation.Role != semconv.RoleEntry || semconv.IsProbe(operation.Name) {
 			continue
 		}
 		baseline, current := measureSpanRate(timeline, operation.Cells, loss.BaselineCells), measureSpanRate(timeline, operation.Cells, loss.Cells)
+		if summary.SumSpanCells(operation.Cells[:(loss.BaselineCells.First+loss.BaselineCells.End+1)/2]).Count == 0 {
+			newRate += current
+		}
 		if total.baseline, total.current = total.baseline+baseline, total.current+current; 2*baseline > loss.Baseline-loss.Current {
 			frequent = append(frequent, callRates{baseline: baseline, current: current})
 		}
 	}
 	share := 1.0
-	for _, rates := range append(frequent, total) {
-		if rates.baseline > 0 {
-			share = min(share, 1-min(rates.baseline-rates.current, total.baseline-total.current)/rates.baseline)
-		}
+	if total.baseline > 0 {
+		share = min(share, total.current/total.baseline)
+	}
+	for _, rates := range frequent {
+		share = min(share, (rates.current+newRate)/rates.baseline)
 	}
 	return share
 }

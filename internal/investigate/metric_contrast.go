@@ -68,6 +68,7 @@ func (l *instanceLevels) getHost() string {
 
 // readInstanceLevels returns the instances that have points of symptom, or of its lowered limit, in a fixed order.
 func (a *contrastStage) readInstanceLevels(ctx context.Context, symptom *detect.Symptom) ([]*instanceLevels, error) {
+	isFallenUse := symptom.LoweredLimit == nil && symptom.HasFallenToLimit()
 	symptom = cmp.Or(symptom.GetLimitSymptom(), symptom)
 	var fields []string
 	for _, key := range semconv.PlacementKeys {
@@ -105,9 +106,15 @@ func (a *contrastStage) readInstanceLevels(ctx context.Context, symptom *detect.
 		}
 		instances = append(instances, instance)
 	}
-	if symptom.Measure == detect.MeasureRate {
+	switch {
+	case symptom.Measure == detect.MeasureRate:
 		setInstanceRates(instances, queries)
-	} else {
+	case isFallenUse: // The earlier use had no such limit, so the fullest instances have the symptom.
+		for _, instance := range instances {
+			instance.levels[0] = detect.MinFullShare * symptom.Limit
+		}
+		normalizeChanges(instances, 1)
+	default:
 		normalizeChanges(instances, math.Copysign(1, symptom.Current-symptom.Baseline))
 	}
 	return instances, err

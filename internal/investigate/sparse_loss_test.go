@@ -106,3 +106,24 @@ func TestAReleaseThatDropsItsCallsIsNamedIfItRenamesItsRoute(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARolloutIsNotBlamedForAShiftBetweenItsRoutes(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-3600, -1, 6) {
+		hops := []testHop{data.drawHop("gateway", 2, 0), data.drawHop("shop", 6, 0), data.drawHop("ledger", 2, 0)}
+		if seconds > -900+72*float64(hops[1].index) {
+			hops[1].version = "v2"
+		}
+		if data.IntN(20) == 0 {
+			data.addRequest(seconds, data.drawHop("billing", 1, 0), hops[2])
+		}
+		if data.Float64() > selectValue(seconds < -700, 0.5, 0.05) {
+			hops[0].name, hops[1].name, hops = "GET /items", "GET /items", hops[:2]
+		}
+		data.addRequest(seconds, hops...)
+	}
+	if result := data.analyze(t, Request{}); strings.Contains(formatCauses(result), "release") {
+		t.Errorf("summary=%q, expected no release as a cause", result.Summary)
+	}
+}

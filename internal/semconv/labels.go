@@ -99,8 +99,9 @@ var (
 	noErrorValues  = strings.Fields("none false 0 nil null ok no_error")
 	rejectionWords = strings.Fields("client_error rejected denied declined refused throttled invalid")
 	unusedStates   = strings.Fields("idle free available cached buffered buffers slab_reclaimable inactive reserved")
-	// youngGenerationWords name the memory pools that a generational collector fills by design.
-	youngGenerationWords = strings.Fields("eden survivor nursery young")
+	// youngGenerationWords name the memory pools that a generational collector fills by design. The "young"
+	// pool of ZGC is not among them, because its limit is the whole heap.
+	youngGenerationWords = strings.Fields("eden survivor nursery")
 )
 
 // AddLabel refines s by one label, and reports whether that label states the outcome of requests.

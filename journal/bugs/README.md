@@ -10,9 +10,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
+- [The deletion of idle queues is a cause](investigation-changed-set-of-queues.md)
+- [A drained host is blamed if the others drop spans](investigation-drain-beside-dropped-spans.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
 - [Micrometer's memory pools share one limit](investigation-memory-pools-share-a-limit.md)
 - [A costlier customer and some declines are missed](investigation-misses-customers-and-declines.md)
+- [One stuck queue is missed beside many or bursty ones](investigation-one-of-several-queues.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [The error logs of Pino and Serilog have no level](investigation-unknown-level-fields.md)
@@ -336,6 +339,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A route that displaces the usual requests is a cause](investigation-displacing-route.md)
 - [Undocumented conditions hid documented symptoms](investigation-documented-symptom-missed.md)
 - [A drained node is blamed for later failures](investigation-drained-node.md)
+- [The emptiest pod was blamed after a first limit](investigation-emptiest-pod-is-blamed.md)
 - [One empty cell made a loss of requests a stop of telemetry](investigation-empty-last-cell-is-silence.md)
 - [Harm that had ended was a cause](investigation-ended-harm-is-cause.md)
 - [A limit counts after its series has ended](investigation-ended-limit.md)

@@ -154,10 +154,13 @@ func (s *Symptom) IsPartialLoss() bool {
 	return s.Kind == Throughput && !isMostlyLost(&s.Shift)
 }
 
+// MinFullShare is the share of its limit from which a use is near that.
+const MinFullShare = 2.0 / 3
+
 // HasFallenToLimit reports whether s is a use that has not risen, but is near a limit that is lower or new. The free part
 // of a resource falls too, but to far below Limit.
 func (s *Symptom) HasFallenToLimit() bool {
-	return s.Limit > 0 && s.Current <= s.Baseline && 3*s.Current >= 2*s.Limit
+	return s.Limit > 0 && s.Current <= s.Baseline && s.Current >= MinFullShare*s.Limit
 }
 
 // HasSameSeries reports whether s and other, which belong to one service, measure the same records.
