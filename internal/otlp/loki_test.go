@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -228,4 +229,19 @@ func TestLokiPushKeepsItsIdentifyingBytes(t *testing.T) {
 			t.Errorf("metadata=%q counts sent_bytes=%d of payload_bytes=%d", testCase.metadata, actual, len(payload))
 		}
 	}
+}
+
+func TestKnownBugLargeLokiPushLosesItsAmendment(t *testing.T) {
+	const lineBytes = 1 << 16
+	body := encodeLokiStream(`{app="a"}`, 1700000000, 0, strings.Repeat("x", lineBytes), otlp.MaxPayloadBytes/2/lineBytes+1,
+		"trace_id", "a3ce929d0e0e4736")
+	payload, err := otlp.SyntaxLokiProtobuf.Convert(model.Logs, body, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if len(otlp.GetIdentifyingBytes(payload)) == len(payload) {
+		violation = fmt.Errorf("payload_bytes=%d have no amendment with the trace ID", len(payload))
+	}
+	knownbugtest.ExpectFailure(t, "large_loki_push_loses_trace_link", violation)
 }

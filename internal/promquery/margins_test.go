@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 )
 
 // evaluateTotals returns, by time, the values of an expression with one series.
@@ -220,4 +221,18 @@ func TestRegularReplicasFitTheMemoryOfTheirRange(t *testing.T) {
 			t.Errorf("%s = %v with error=%v, expected %d", text, result, err, seriesCount)
 		}
 	}
+}
+
+func TestKnownBugInstantQueryOmitsALoneSampleOfReplicas(t *testing.T) {
+	const queryMillis, expected = 840_000, 6020
+	engine := newRowEngine(slices.Concat(
+		buildReplica("a", 0, 151), buildReplica("a", 529, 530), buildReplica("b", 7, 98), buildReplica("b", 602, 603)))
+	if actual := evaluateTotals(t, engine, "sum(m)", Steps{End: 2_000_000, Interval: 20_000})[queryMillis]; actual != expected {
+		t.Fatalf("the range query has value=%g, expected %d", actual, expected)
+	}
+	var violation error
+	if actual := evaluateTotals(t, engine, "sum(m)", Steps{Start: queryMillis, End: queryMillis}); actual[queryMillis] != expected {
+		violation = fmt.Errorf("the instant query has values=%v, expected %d", actual, expected)
+	}
+	knownbugtest.ExpectFailure(t, "instant_query_omits_lone_sample", violation)
 }

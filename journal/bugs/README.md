@@ -6,9 +6,13 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [A canceled erasure makes later ones of other rules incomplete](canceled-erasure-makes-others-incomplete.md)
+- [An alert that outlasted its inhibition does not page in a catch-up](catch-up-loses-page-after-inhibition.md)
+- [An alert that was always inhibited pages in a catch-up](catch-up-pages-inhibited-alert.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
+- [A deletion or failover during a deferred resolution repeats pages](deferred-resolution-repeats-pages.md)
 - [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
+- [An instant query omits a lone sample that a range query shows](instant-query-omits-lone-sample.md)
 - [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
 - [The deletion of idle queues is a cause](investigation-changed-set-of-queues.md)
 - [A drained host is blamed if the others drop spans](investigation-drain-beside-dropped-spans.md)
@@ -22,6 +26,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Failures in some counters of proxies give `no_anomaly`](investigation-unknown-outcome-metrics.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [`irate` spikes when a process replaces another within one export interval](irate-spikes-at-short-overlap.md)
+- [A Loki push above 32 MiB loses the link of a 16-digit trace ID](large-loki-push-loses-trace-link.md)
 - [An erasure waits for the snapshots of expired parts](later-snapshot-delays-erasure.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)

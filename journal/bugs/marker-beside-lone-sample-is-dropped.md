@@ -11,7 +11,7 @@ but only in queries whose range had the samples before the outage.
 
 **Fix.** A server that shows no interval has that of the server with the marker, unless it does send another sample within 3 minutes.
 
-**Limit.** With both servers down for minutes, an instant query can still omit a lone sample that a range query shows: 17 of 24,000 random points, against 292 before. No test shows that.
+**Limit.** With both servers down for minutes, an instant query can still omit a lone sample that a range query shows: 17 of 24,000 random points, against 292 before. See [that bug](instant-query-omits-lone-sample.md).
 
 **Cost.** If one server scrapes less often than every 2 minutes, and the other more often, a failed scrape of the latter can end the series until the next sample of either.
 
