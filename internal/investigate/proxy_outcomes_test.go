@@ -14,6 +14,7 @@ func TestKnownBugOutcomesOfProxiesAreNoSymptom(t *testing.T) {
 		{"response_total", "attr.code", "200", "502"},
 		{"response_total", "attr.classification", "success", "failure"},
 		{"envoy_http_downstream_rq_xx", "attr.envoy_response_code_class", "2", "5"},
+		{"istio_requests_total", "attr.response_code", "200", "0"},
 	} {
 		data, instance := newTelemetry(), testInstance{service: "payments"}
 		data.addGauge("up", 0, 0, func(float64) float64 { return 1 })

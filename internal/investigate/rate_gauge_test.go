@@ -126,11 +126,12 @@ func TestARateGaugeIsTheTrafficOnlyIfItMeasuresMoreRequests(t *testing.T) {
 		laterRate, gaugeValue, laterGaugeValue, noise float64 // The rate is 3 at first.
 		expected                                      string
 	}{
-		"setting beside a loss":      {0.1, 500, 500, 0, report.VerdictCauseFound},
-		"lowered setting":            {3, 500, 10, 0, report.VerdictNoAnomaly},
-		"long average beside a loss": {0.1, 3, 3, 0.02, report.VerdictCauseFound},
-		"loss beside a part":         {3, 500, 10, 0.02, report.VerdictCauseFound},
-		"measurement beside a part":  {3, 500, 500, 0.02, report.VerdictNoAnomaly},
+		"setting beside a loss":         {0.1, 500, 500, 0, report.VerdictCauseFound},
+		"lowered setting":               {3, 500, 10, 0, report.VerdictNoAnomaly},
+		"long average beside a loss":    {0.1, 3, 3, 0.02, report.VerdictCauseFound},
+		"loss beside a part":            {3, 500, 10, 0.02, report.VerdictCauseFound},
+		"measurement beside a part":     {3, 500, 500, 0.02, report.VerdictNoAnomaly},
+		"varying setting beside a loss": {0.1, 500, 500, 0.02, report.VerdictCauseFound},
 	} {
 		for _, variant := range []struct {
 			gaugeName string
@@ -155,8 +156,14 @@ func TestARateGaugeIsTheTrafficOnlyIfItMeasuresMoreRequests(t *testing.T) {
 			// Fewer spans beside a steady measurement can be a change of the sampling.
 			isDecided := !hasSpans || testCase.noise == 0 || testCase.laterRate == 3
 			result := data.analyzeAt(t, 0, Request{})
+			var violation error
 			if isDecided && result.Verdict != testCase.expected || !isDecided && result.Verdict == report.VerdictNoAnomaly {
-				t.Errorf("%s, %+v: verdict=%s summary=%q, expected %q", name, variant, result.Verdict, result.Summary, testCase.expected)
+				violation = fmt.Errorf("%s, %+v: verdict=%s summary=%q, expected %q", name, variant, result.Verdict, result.Summary, testCase.expected)
+			}
+			if name == "varying setting beside a loss" && !hasSpans {
+				knownbugtest.ExpectFailure(t, "investigation_qualified_rate_gauge", violation)
+			} else if violation != nil {
+				t.Error(violation)
 			}
 		}
 	}

@@ -14,7 +14,6 @@ import (
 
 func TestLevelOfARecordPrecedesThatOfItsSubject(t *testing.T) {
 	const infoNumber, errorNumber, fatalNumber = 9, 17, 21
-	formatBody := func(text string) string { return `"body":{"stringValue":` + strconv.Quote(text) + `}` }
 	for fields, expectedNumbers := range map[string][2]int64{ // For decoder versions 4 and 5.
 		formatBody(`{"alert":{"level":"critical"},"level":"info"}`):       {fatalNumber, infoNumber},
 		formatBody(`{"msg":"}","alert":{"level":"crit"},"level":"info"}`): {fatalNumber, infoNumber},
@@ -49,14 +48,39 @@ func TestKnownBugLevelsOfPinoAndSerilogAreUnknown(t *testing.T) {
 	}
 }
 
-func TestKnownBugTheFirstOfTwoLevelKeysCounts(t *testing.T) {
-	const infoNumber = 9
-	body := strconv.Quote(`{"severity":"CRITICAL","level":"info"}`)
-	payload := mustSucceed(convertRecords(model.Logs, `{"timeUnixNano":$T,"body":{"stringValue":`+body+`}}`))
+// compareSeverityNumber returns an error unless a log record with the JSON fields gets the severity number expected.
+func compareSeverityNumber(fields string, expected int64) error {
+	payload := mustSucceed(convertRecords(model.Logs, `{"timeUnixNano":$T,`+fields+`}`))
 	rows := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs, Version: 5})).Records.ToBlock()
-	var err error
-	if actual := rows.FindColumn(block.ColumnSeverityNumber, block.Int).GetRowInt(0); actual != infoNumber {
-		err = fmt.Errorf("severity_number=%d, expected %d", actual, infoNumber)
+	var actual int64
+	if column := rows.FindColumn(block.ColumnSeverityNumber, block.Int); column != nil {
+		actual = column.GetRowInt(0)
 	}
-	knownbugtest.ExpectFailure(t, "investigation_two_level_fields", err)
+	if actual != expected {
+		return fmt.Errorf("%s: severity_number=%d, expected %d", fields, actual, expected)
+	}
+	return nil
+}
+
+func formatBody(text string) string { return `"body":{"stringValue":` + strconv.Quote(text) + `}` }
+
+func TestKnownBugTheFirstOfTwoLevelKeysCounts(t *testing.T) {
+	const levelFields = `[{"key":"severity","value":{"stringValue":"critical"}},{"key":"level","value":{"stringValue":"info"}}]`
+	const infoNumber, errorNumber = 9, 17
+	for fields, expected := range map[string]int64{
+		formatBody(`{"severity":"CRITICAL","level":"info"}`):          infoNumber,
+		formatBody(`{"rules":[{"level":"info"}],"severity":"ERROR"}`): errorNumber,
+		formatBody(`msg="ticket saved" severity=critical level=info`): infoNumber,
+		`"attributes":` + levelFields:                                 infoNumber,
+		`"body":{"kvlistValue":{"values":` + levelFields + `}}`:       infoNumber,
+	} {
+		knownbugtest.ExpectFailure(t, "investigation_two_level_fields", compareSeverityNumber(fields, expected))
+	}
+}
+
+func TestKnownBugAnUppercaseWordOfAMessageIsItsLevel(t *testing.T) {
+	if err := compareSeverityNumber(formatBody("sent SMS alert to customer"), 0); err != nil {
+		t.Error(err)
+	}
+	knownbugtest.ExpectFailure(t, "investigation_level_word_in_message", compareSeverityNumber(formatBody("sent SMS ALERT to customer"), 0))
 }

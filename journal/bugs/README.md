@@ -17,11 +17,13 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The deletion of idle queues is a cause](investigation-changed-set-of-queues.md)
 - [A drained host is blamed if the others drop spans](investigation-drain-beside-dropped-spans.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
+- [An uppercase word of a message is its level](investigation-level-word-in-message.md)
 - [Micrometer's memory pools share one limit](investigation-memory-pools-share-a-limit.md)
 - [A costlier customer and some declines are missed](investigation-misses-customers-and-declines.md)
 - [One stuck queue is missed beside many or bursty ones](investigation-one-of-several-queues.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
+- [Exhausted connections in some metrics give `no_anomaly`](investigation-unknown-connection-metrics.md)
 - [The error logs of Pino and Serilog have no level](investigation-unknown-level-fields.md)
 - [Failures in some counters of proxies give `no_anomaly`](investigation-unknown-outcome-metrics.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)

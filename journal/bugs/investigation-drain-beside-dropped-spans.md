@@ -7,4 +7,4 @@ Status: open
   Conversely, with callees that keep 50 to 90% of their spans, 4 of 48 dead nodes were taken for drained, which 0.5.0 does not do.
 - **Cause.** [Calls without a handler](investigation-dead-node-counts-as-drained.md) count as those of the idle instance, whose spans are then taken for lost.
 - **Attempts.** Without that rule the host is not blamed, but a dead node that has lost its last spans is missed, which is the more usual fault. Only the requests of each remaining host could tell both apart; that was not tried.
-- **Test.** `TestKnownBugADrainedHostIsBlamedIfOthersDropSpans` is the expected failure.
+- **Test.** `TestKnownBugADrainedHostIsBlamedIfOthersDropSpans` and `TestKnownBugADeadNodeIsTakenForDrainedIfCalleesSampleSpans` are the expected failures.

@@ -13,8 +13,9 @@ loss downstream. A release was ruled out by its own service's symptoms alone.
 loss downstream confirms a silence [if the callers have stopped their calls](investigation-silence-confirmed-by-other-demand.md). An unexplained loss keeps the releases of the callers undecided.
 
 **Open.** Two give `no_anomaly`: no series of a callee has a clear loss. Only a test of each caller's calls per request would show them, and a new cache gives
-that data too.
+that data too. An independent model tester found that the callee is named if another frequent route of the caller stops during the rollout: the
+loss of that route counts as lost demand.
 
-**Test.** `TestAReleaseThatStopsItsCallsIsBlamed`. `TestKnownBugsOfGeneratedCases` has the expected failure.
+**Test.** `TestAReleaseThatStopsItsCallsIsBlamed`. `TestKnownBugsOfGeneratedCases` and `TestKnownBugAReleaseThatDropsItsCallsIsMissedIfAnotherRouteStops` have the expected failures.
 
 **Cost.** None.
