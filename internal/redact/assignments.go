@@ -16,8 +16,6 @@ var (
 	// sqlOperandExpression matches SQL up to a column of a condition or an assignment.
 	sqlOperandExpression = regexp.MustCompile(`(?s)\b(?:SET|(?i:where|join|update\b.*\bset))\b` +
 		`(?:.*(?:,|\b(?i:and|or|on|not|when|having)\b))?[\s(]*$`)
-	// quotedTableExpression matches the start of a column such as "u"."email", which is no string of MySQL or SQLite.
-	quotedTableExpression    = regexp.MustCompile(`^"\w+"\.["\pL_]`)
 	doubledJSONKeyExpression = regexp.MustCompile(`\{\s*""`)
 
 	isCSVSeparator = newByteSet(",;|\t\r\n")
@@ -64,8 +62,7 @@ func (s *layerScan) findQualifiedColumn(keyEnd int) int {
 		return -1
 	}
 	keyIndex, keyStart := findKey(s.keys, key[separator+1:]), keyEnd-len(key)
-	if keyIndex < 0 || value[0] != '\'' && value[0] != '"' && !isDigit(value[0]) && !hasStringPrefix(value) ||
-		quotedTableExpression.Match(value) ||
+	if keyIndex < 0 || value[0] != '\'' && !isDigit(value[0]) && !hasStringPrefix(value) ||
 		!sqlOperandExpression.Match(s.text[max(keyStart-maxContextBytes, 0):keyStart]) {
 		return -1
 	}

@@ -18,7 +18,7 @@ func TestColumnOfSQLCanBeQuotedOrQualified(t *testing.T) {
 	checkMasks(t, compileRules(t, redact.Rule{Attribute: "email"}, redact.Rule{Attribute: "code"}),
 		`UPDATE "users" SET "email"='«a@b»',"state"='new',"code"=«737» WHERE "id"=1`, "UPDATE `users` SET `users`.`email`='«a@b»' WHERE n=1",
 		"SELECT * FROM users u WHERE u.email = '«a@b»' AND (u.code = «737» OR u.n = 1)", "select 1 from users u1_0 where u1_0.email='«a@b»'",
-		`WHERE u.email = "«a@b»" AND n = 1`, `JOIN o ON u.email = "o"."backup" AND n = 1`, `user.email = "kept"`,
+		`event=join user.email="kept"`, `JOIN o ON u.email = "o"."backup" AND n = 1`, `user.email = "kept"`,
 		"WHERE email= '«a@b»' AND n = 1", "msg='no email= ' n='kept'",
 		"update users u set u.n = 1, u.email = N'«a b»'", `{"sql":"SELECT 1 FROM a\nWHERE public.users.email = '«a@b»'"}`,
 		`SET "email"=$1, "code"=? WHERE a.email = b.email AND u.backup_email = 'kept'`, "user.email='kept' http.code=200 http.code = 200",

@@ -46,8 +46,11 @@ func TestCutValueOfATemplateWithoutAQuotedLineIsMasked(t *testing.T) {
 func TestValueInAnUnusualSpellingIsMasked(t *testing.T) {
 	const address = "asha@example.com"
 	for rule, texts := range map[redact.Rule][]string{
-		{Attribute: "email"}: {"AND u.email = '" + address + "'", `1, "x email=""` + address + `"" y", 2`, "email=N'a b " + address},
-		{Value: address}:     {"-u" + address, "^I" + address, "\x1b(B" + address, `b'\n\x10` + address + `2\x04'`},
+		{Attribute: "email"}: {
+			"AND u.email = '" + address + "'", `WHERE u.email = "` + address + `"`, `1, "x email=""` + address + `"" y", 2`,
+			"email=N'a b " + address,
+		},
+		{Value: address}: {"-u" + address, "^I" + address, "\x1b(B" + address, `b'\n\x10` + address + `2\x04'`},
 	} {
 		for _, text := range texts {
 			knownbugtest.ExpectFailure(t, "unusual_spelling_keeps_value", checkAbsence(compileRules(t, rule).MaskString(text), address))

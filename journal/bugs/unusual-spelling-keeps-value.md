@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Each is also the text of other data: another key such as `user.email`, or a longer word such as `natasha`.
 
-**Attempt.** The first is fixed: a qualified column takes a string in double quotes, unless that is the table of another column. None was made for the others. Without the boundaries of words, an erasure [masked other people's values](value-is-masked-inside-another.md).
+**Attempt.** A qualified column took a string in double quotes. That masked `host.name="a"` in logfmt lines with the word `join` or `SET`, as another tester showed, and was undone. None was made for the others. Without the boundaries of words, an erasure [masked other people's values](value-is-masked-inside-another.md).
 
-**Cost.** In `u.email = "name"`, the name of a column is masked.
+**Cost.** None.
 
-**Test.** `TestColumnOfSQLCanBeQuotedOrQualified`, which failed without the change, and the expected failure `TestValueInAnUnusualSpellingIsMasked`.
+**Test.** `TestValueInAnUnusualSpellingIsMasked` is an expected failure. `TestColumnOfSQLCanBeQuotedOrQualified` fails with the attempt.
