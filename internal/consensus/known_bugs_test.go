@@ -117,12 +117,57 @@ func TestMajorityWithoutAZoneWitnessCommitsAfterAChangeOfTheFailedVoters(t *test
 	stopNodes(witnesses...)
 	c.network.Heal()
 	violation := fmt.Errorf("3 of 5 voters run, but node=%s waits for a witness of its suspension", suspending.peer.ID)
-	for deadline := time.Now().Add(8 * testElectionTimeout); violation != nil && time.Now().Before(deadline); {
-		if time.Sleep(10 * time.Millisecond); c.tryCommit(testGroup, "after") != 0 {
-			violation = nil
+	knownbugtest.ExpectFailure(t, "zone_swap_stalls_majority", c.checkCommit("after", violation))
+}
+
+// The zone witness is silent only until the first zone returns. No node restarts before the check.
+func TestMajorityCommitsAfterAZoneSwapWhileTheZoneWitnessWasSilent(t *testing.T) {
+	c := isolateFirstZone(t)
+	firstZone, survivor, secondZone, zoneWitness := c.nodes[:2], c.nodes[2], c.nodes[3:5], c.nodes[5]
+	c.partitionNode(zoneWitness, c.nodes[2:5]...)
+	c.waitUntil("only the second zone witnesses the suspension", func() bool {
+		return survivor.checkReplica(func(r *replica) bool {
+			current := r.store.state.Suspension
+			return current != nil && r.suspensionPhase == suspensionAnnounced && r.host.isPeerSilent(zoneWitness.peer.ID) &&
+				len(current.Witnesses) == suspendedVoterCount && containsAllNodes(current.Voters, listPeers(firstZone...))
+		})
+	})
+	stopNodes(secondZone...)
+	c.network.Heal()
+	violation := c.checkCommit("after the swap",
+		fmt.Errorf("two zones run, but node=%s waits for a witness in the failed zone", survivor.peer.ID))
+	startNodes(secondZone...)
+	c.commit(testGroup, "after the outage")
+	knownbugtest.ExpectFailure(t, "zone_swap_stalls_majority", violation)
+}
+
+// Without the restart of the witness, this is TestRebootsBesideTwoSilentVotersNeedNoOperator.
+func TestWitnessRestartDuringARebootBesideTwoSilentVotersNeedsNoOperator(t *testing.T) {
+	c := startFiveVoters(t)
+	silent, rebooted, witnesses := c.nodes[:2], c.nodes[2], c.nodes[3:]
+	stopNodes(silent...)
+	rebooted.waitForSuspension(witnesses...)
+	stopNodes(rebooted, witnesses[0])
+	witnesses[0].start()
+	rebooted.reboot()
+	c.waitUntil("both witnesses have reported", func() bool {
+		return rebooted.checkReplica(func(r *replica) bool { return len(r.rejoin.reports) == 2 || !r.rejoin.isWaiting })
+	})
+	violation := c.checkCommit("after the reboot",
+		fmt.Errorf("3 of 5 intact voters run, but node=%s waits for the silent voters", rebooted.peer.ID))
+	startNodes(silent...)
+	c.commit(testGroup, "after the outage")
+	knownbugtest.ExpectFailure(t, "restart_waits_for_missing_node", violation)
+}
+
+// checkCommit returns timeoutErr unless testGroup acknowledges data within several election timeouts.
+func (c *testCluster) checkCommit(data string, timeoutErr error) error {
+	for deadline := time.Now().Add(8 * testElectionTimeout); time.Now().Before(deadline); {
+		if time.Sleep(10 * time.Millisecond); c.tryCommit(testGroup, data) != 0 {
+			return nil
 		}
 	}
-	knownbugtest.ExpectFailure(t, "zone_swap_stalls_majority", violation)
+	return timeoutErr
 }
 
 // Another program takes all space that the nodes free, so every write fails.
@@ -132,12 +177,8 @@ func TestGroupCommitsWhileMostDisksStayFull(t *testing.T) {
 	for _, node := range c.nodes[1:] {
 		node.disk.SetErrors(syscall.ENOSPC, nil)
 	}
-	violation := errors.New("all nodes run, but the group commits nothing until an operator frees space")
-	for deadline := time.Now().Add(8 * testElectionTimeout); violation != nil && time.Now().Before(deadline); {
-		if time.Sleep(10 * time.Millisecond); c.tryCommit(testGroup, "while full") != 0 {
-			violation = nil
-		}
-	}
+	violation := c.checkCommit("while full",
+		errors.New("all nodes run, but the group commits nothing until an operator frees space"))
 	c.nodes[1].disk.SetErrors(nil, nil)
 	c.commit(testGroup, "after")
 	c.waitForEntry(testGroup, "before", c.nodes[:2]...)

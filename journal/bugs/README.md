@@ -40,6 +40,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
+- [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A returned part of release 0.4.0 doubles resent forwarded logs](returned-part-of-old-release-doubles.md)
 - [Rollup files keep the cells of expired rows](rollups-outlive-retention.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
@@ -48,6 +49,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A log template keeps the first words of a value with a JSON escape](template-keeps-start-of-escaped-value.md)
 - [A pattern masks the truncated sentences of incidents](truncation-masks-unmatched-text.md)
 - [Some spellings keep a value](unusual-spelling-keeps-value.md)
+- [A majority waits if one zone fails as another returns](zone-swap-stalls-majority.md)
 
 ## Limits
 
@@ -91,7 +93,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
 - [A resend doubled the surviving lines of a batch that a merge had divided](resend-doubles-divided-batch.md)
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
-- [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
 - [A revoked token can recover a cluster that has no catalog](revoked-token-works-without-catalog.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
@@ -107,7 +108,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An erased value was masked inside the values of other people](value-is-masked-inside-another.md)
 - [Values stay in senders' names, hashes, rollups and outside copies](values-that-masks-cannot-reach.md)
 - [A VM that is reverted with its memory can lose batches](vm-reverted-with-memory.md)
-- [A majority waits if one zone fails as another returns](zone-swap-stalls-majority.md)
 
 ## Fixed
 

@@ -1,6 +1,6 @@
 # Restarted replicas wait for a missing node (open)
 
-Status: limit
+Status: open
 
 Found by a model, in a review of the documented limits, and by an independent model tester's record of clients under faults.
 
@@ -18,4 +18,9 @@ failed too. It was not kept, and `TestRevertedStampFileDoesNotAdmitAnOldDisk` no
 **Why no rule has both.** B and C have the same disks, stamps and messages there as after a harmless restart without A. After a reboot, the
 same holds for an old disk alone. An election in one case is thus a loss in the other.
 
-**Test.** `TestMajorityThatRestartsTogetherNeedsNoOperator`, expected to fail.
+**With five voters.** An independent model tester found this on six nodes in three zones. Zone a is off, b1 reboots 6 s later, and the process of c1 restarts while b1
+is down. The catalog answers 503 until zone a returns, although b2 and c2 never stopped. Rebooting b1 and c1 together does the same, and rebooting them in turn does not.
+`confirmSuspension` needs all witnesses of b1's [suspension](../reboot-during-a-zone-outage.md), a witness keeps it in memory only, and no later boot announces it again.
+No fix was tried for this case, and the argument above is not shown to cover it.
+
+**Tests.** `TestMajorityThatRestartsTogetherNeedsNoOperator` and `TestWitnessRestartDuringARebootBesideTwoSilentVotersNeedsNoOperator`, both expected to fail.

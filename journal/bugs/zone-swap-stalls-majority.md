@@ -1,6 +1,6 @@
 # A majority waits if one zone fails as another returns
 
-Status: limit
+Status: open
 
 **Found by** an independent model tester (`zone_swap_stalls_majority`).
 
@@ -29,6 +29,11 @@ together with those, so only a second node in X's zone, or the bucket, could tel
 
 The wait ends when B or C returns, or is declared lost.
 
+**With two nodes in each zone.** An independent model tester found this on six nodes. Zone a is cut off, X's third witness pauses for 5 s, zone b is cut off 1 s before it
+resumes, and zone a returns. The catalog then has no leader, while `/ready` answers 200 on all four connected nodes. Without the pause, the group continues.
+`needsOtherZoneWitness` releases the suspension when the third witness is silent, and the next one has only B and C as witnesses. No fix was tried for this case, and the
+argument above, which assumes that X is alone in its zone, is not shown to cover it.
+
 **Cost.** None known; not measured. The failed attempt was not kept.
 
-**Test.** `TestMajorityWithoutAZoneWitnessCommitsAfterAChangeOfTheFailedVoters` is expected to fail.
+**Tests.** `TestMajorityWithoutAZoneWitnessCommitsAfterAChangeOfTheFailedVoters` and `TestMajorityCommitsAfterAZoneSwapWhileTheZoneWitnessWasSilent` are expected to fail.
