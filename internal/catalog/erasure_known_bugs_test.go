@@ -19,6 +19,7 @@ func TestErasureWaitsForNoSnapshotOfAnotherTenant(t *testing.T) {
 	flush := f.flushPart()
 	f.seal(time.Second)
 	f.mustApply(Command{Pin: &PinCommand{Tenant: "other", Lease: model.Day, MaxPins: 1}})
+	pinIndex := f.state.GetIndex()
 	f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{flush.ID}}})
 	f.seal(time.Second)
 	for f.getErasure().Phase != DeletingCopies {
@@ -28,6 +29,10 @@ func TestErasureWaitsForNoSnapshotOfAnotherTenant(t *testing.T) {
 	var violation error
 	if parts := f.state.ListParts(f.getErasure().AwaitsDeletionOf); len(parts) > 0 {
 		violation = fmt.Errorf("the snapshot of another tenant keeps the expired part=%d", parts[0].ID)
+	}
+	f.mustApply(Command{Release: &ReleaseCommand{Pin: pinIndex}})
+	if f.expireRecentEpochs(); f.state.GetPart(flush.ID) != nil {
+		t.Errorf("the expired part=%d remains without a snapshot", flush.ID)
 	}
 	knownbugtest.ExpectFailure(t, "other_tenant_delays_erasure", violation)
 }
