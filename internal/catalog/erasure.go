@@ -303,6 +303,9 @@ func (c *contents) updateErasure(command *ErasureCommand) error {
 	if err == nil {
 		c.Erasures = slices.Clone(c.Erasures)
 		c.Erasures[index] = erasure
+		if command.Cancels {
+			c.propagateCancel(&erasure)
+		}
 	}
 	return err
 }

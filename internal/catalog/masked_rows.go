@@ -132,6 +132,25 @@ func (s *State) HasUnfinishedMatches(selector *Selector) bool {
 	})
 }
 
+// propagateCancel records in the running erasures that the values of canceled are deleted. It changes c.Erasures in place.
+// Before model.Version060, canceled has neither AttributeHashes nor HasUnfinishedMatches.
+func (c *contents) propagateCancel(canceled *Erasure) {
+	for index := range c.Erasures {
+		erasure := &c.Erasures[index]
+		if !erasure.IsRunning() {
+			continue
+		}
+		if erasure.sharesAttributeWith(*canceled) && (erasure.Phase < DeletingCopies || c.hasDerivedRows(erasure)) {
+			erasure.LacksEarlierValues = true
+		}
+		if canceled.HasUnfinishedMatches && !erasure.HasOmittedMatches && erasure.Selector.IsLimited() &&
+			erasure.Selector.sharesRowsWith(&canceled.Selector) {
+			// A scan that has begun without HasOmittedMatches does not report the matches that it keeps.
+			erasure.HasOmittedMatches, erasure.HasUnattributedMatches = true, erasure.MasksResults || erasure.Phase > ErasingRows
+		}
+	}
+}
+
 func (s *Selector) sharesRowsWith(other *Selector) bool {
 	return s.Tenant == other.Tenant && s.Times.Overlaps(other.Times) &&
 		(len(s.Signals) == 0 || slices.ContainsFunc(s.Signals, other.HasSignal)) &&

@@ -39,6 +39,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
+- [The repeat of an erasure stays complete if the first is canceled after its end](repeat-ends-before-cancel.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A returned part of release 0.4.0 doubles resent forwarded logs](returned-part-of-old-release-doubles.md)
@@ -725,6 +726,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The results of rules kept an erased value](rule-output-keeps-erased-value.md)
 - [A rule on `ALERTS` waited for the first metrics of its job](rule-waits-for-alerts-of-job.md)
 - [Expired node certificates were unreported, and a restarted node advised declare-lost](runbook-expired-node-certificates.md)
+- [The repeat of an erasure ignored a cancel that followed its start](running-erasure-ignores-cancel.md)
 - [A `running` fact made a healthy service lag for ever](running-fact-makes-healthy-service-lag.md)
 - [The status said safe beside a lost disk or a cut link](safe-beside-unqueried-node-or-cut-link.md)
 - [The status called one copy safe, and four of five voters unsafe](safe-status-with-one-copy.md)
