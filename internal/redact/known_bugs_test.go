@@ -64,3 +64,12 @@ func TestRuleMasksATemplateThatHasCutAnEscapedValue(t *testing.T) {
 	maskedDocument, _ := compileRules(t, redact.Rule{Pattern: `[A-Z]\pL+ [A-Z]\pL+ Rao`}).MaskJSON(document)
 	knownbugtest.ExpectFailure(t, "template_keeps_start_of_escaped_value", checkAbsence(string(maskedDocument), "Asha"))
 }
+
+func TestRuleKeepsATemplateWhoseLinesHaveNoMatch(t *testing.T) {
+	const body = "could not refresh the session because the server has refused the token"
+	document, _ := json.Marshal(map[string]string{
+		"example": "login failed token=zq7Secret9x", "template": string(logtemplate.Append(nil, []byte(body))),
+	})
+	maskedDocument, _ := compileRules(t, redact.Rule{Pattern: `token=\w+`}).MaskJSON(document)
+	knownbugtest.ExpectFailure(t, "rule_masks_end_of_unrelated_template", checkAbsence(string(maskedDocument), "the "+redact.Mask))
+}

@@ -42,9 +42,11 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The repeat of an erasure stays complete if the first is canceled after its end](repeat-ends-before-cancel.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
+- [A paused node that was removed writes an erased value into the audit](resumed-removed-node-stores-erased-value.md)
 - [A returned part of release 0.4.0 doubles resent forwarded logs](returned-part-of-old-release-doubles.md)
 - [Rollup files keep the cells of expired rows](rollups-outlive-retention.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
+- [A redaction rule masks the last words of an unrelated template](rule-masks-end-of-unrelated-template.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
 - [A log template keeps the first words of a value with a JSON escape](template-keeps-start-of-escaped-value.md)
