@@ -5,57 +5,74 @@ The main job's latency target [is still missed](faults-at-full-load.md).
 
 | Issue | Done | Missing |
 |---|---|---|
-| R | Points 1 to 5, apart from two cases of resends | Point 6: losses beside old disks and fenced nodes are narrowed, not removed. `declare-lost` beside an old disk states no gap. |
+| R | Points 1 to 3 and 5, and most of 4 | Point 4: three kinds of resend beside a lost object that returns. Point 6: losses beside old disks and fenced nodes are narrowed, not removed. |
 | S | Most of points 1 to 5 | The leaks below. Rollups outlive their retention by two days. |
-| T | Points 1, 3 and 4, and the model test | Point 2: running pods without records, long refusals and lost backfills. |
+| T | Points 1, 3 and 4, and the model test | Point 2: running pods without records, long refusals and lost backfills. The attempts at all three failed. |
 | U | Points 1 to 6, with the known issues | **Point 7 misses both targets**: about 9% [wrong answers](bugs/investigation-benchmark-wrong-answers.md), and [causes](bugs/investigation-drift-in-large-fleet.md) in 2 of 32 and 3 of 16 healthy fleets. The weights were not refitted. |
-| V | Points 1, 2, 4 and 6 | Point 3: expiry and low samples. Point 5: Thanos, two cases of LogQL, and [distant spans and exemplars](bugs/reads-omit-silently.md). |
-| W | Points 2 to 4 | Point 1: `investigations_collapse_around_zone_outage` fails two checks. Point 5: restarts that wait, corrupt entries, a swap of zones and full disks. |
+| V | Points 2, 4 and 6 | Point 1: inhibitions in a catch-up. Point 3: some forms of alerts at expiry, and low samples. Point 5: Thanos, and the rest of two LogQL bugs and of [distant spans and exemplars](bugs/reads-omit-silently.md). |
+| W | Points 2 to 4, and most of 1 | Point 1: the slow recovery after a zone's return. Point 5: restarts that wait, swaps of zones, damaged log headers and full disks. |
 | X | Points 1 and 2, and the contradictions of point 5 | The data fixture of 0.6.0, which waits for the final formats. The figures of `docs/performance.md` and `docs/scaling.md` are of 0.5.0. |
 
-The one new cluster version is `Version060`. The rolls from the real 0.5.0 and 0.4.0 and back have tests, and all five fixtures open.
+The one new cluster version is `Version060`. The rolls from the real 0.5.0 and 0.4.0 and back have tests, and all five fixtures open. The README's demo works in a fresh clone.
 
 The fixes needed these additions: the aggregate `increase`, the field `sampling_weight`, `admin start-empty`, the annotation `evaluation_delay` and the bucket key `accept-duplicate-records`.
-P97, P99, P146, P147, P151, P165 and P167 were amended. Open bugs break P63 and P169.
+P97, P99, P146, P147, P151, P165 and P167 were amended. A reviewer calls these narrower than in 0.5.0:
+
+- P18 and P163: without the catalog, a sender with a sign-in token gets 503.
+- P165: a node that stops without the catalog loses the text of its audit records.
+- P169: an address inside a longer one is kept, and the erasure is `incomplete`.
+- P3: `compare` gets 410 under a snapshot of 0.5.0.
+- P21 and P71: a new cluster waits for its bucket, and a backup for uploads.
 
 ## Worst open bugs
 
 1. Losses beside old disks, reverted VMs, and lost nodes that run on after a recovery.
-2. `accepted_loss_returns_after_resend` doubles rows. The exact fix, a rewrite of the returned part, was not tried.
-3. A leak after `complete`: `deleted_rule_keeps_unmatched_copy`.
-4. False `no_anomaly`: a release that stops calling a rare service.
-5. `running_pod_without_records_is_unnoticed`, whose fix made healthy services lag and was undone, and the rest of `rules_ignore_expiry`.
-6. Fleet-wide investigations miss small incidents, and healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
-7. Investigations recover slowly after the return of a zone under load.
+2. **Inhibitions while a host is late**, which plain use triggers: [pages are lost](bugs/catch-up-loses-page-after-inhibition.md), more often than in 0.5.0, and [inhibited alerts page](bugs/catch-up-pages-inhibited-alert.md), a regression.
+   The second file has an untried design for both.
+3. A lost object that returns after a resend can still lose or double rows: `equal_lines_of_two_returned_parts`, `changed_host_rule_doubles_returned_part` and `returned_part_of_old_release_doubles`.
+4. Leaks after `complete`: `deleted_rule_keeps_unmatched_copy` and `unusual_spelling_keeps_value`.
+5. False `no_anomaly`: a release that stops calling a rare service, one stuck queue among many, sparse failures that pause, and unknown conventions of proxies and loggers.
+6. Other regressions of 0.6.0: erasures that are needlessly `incomplete` (after a cancel, before `finalize-upgrade`, or beside an overlapping match), masks of unmatched text in reports, and a dead node that is taken for drained
+   beside sampled spans. A rule on `up` of a service without metrics runs 2 minutes behind.
+7. Healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
 
-These have no attempt in code yet: `incomplete_samples_stay_low`,
-`refusals_hold_only_five_minutes`, `lost_backfill_reads_estimated` and `zone_swap_stalls_majority`.
+These have no attempt in code: the lost page above, `deferred_resolution_repeats_pages`, `returned_part_of_old_release_doubles`, `canceled_erasure_makes_others_incomplete`, `many_matches_are_incomplete_before_finalization`,
+`irate_spikes_at_short_overlap`, `thanos_replica_counts_twice`, `pending_recorded_series_is_absent`, `large_loki_push_loses_trace_link`, `instant_query_omits_lone_sample`, the rest of `reads_omit_silently`,
+the `investigation_` bugs `unknown_*`, `level_word_in_message` and `change_of_host_without_spans`, and two waits of five voters after a second fault during a zone outage.
 
 ## Independent testing
 
-Fourteen model testers have run. The latest seven found 39 bugs, of which 18 were regressions of the latest fixes: in coverage, masks, investigations, accepted losses and alerts.
+Twenty-seven model testers have run. Of the latest thirteen, four tried the earlier fixes and found 35 bugs. The nine that tried the fixes of those found about 55 more, and over half of them were regressions of the fixes.
+Most are fixed or undone. **Further rules for masks, investigations and resends are more likely to add a bug than an undo is.**
 
-**No tester has tried the fixes of those regressions**: d654b3b8, 7d249765 (investigations), 0c3a690a, 873d23e5 (coverage), 9ed35c36 (accepted losses), 29ad01a7, a40d10c2, ffafb4ba (masks), f54be96c (tokens) and
-e8a5e342 (listings). Nor has one tried the web UI's fixes, overload with a failing zone, or lost nodes that run again. Start there.
+**No tester has tried** 4cad3ddc and 6001e77f (limits, queues and releases), d03d2dc1 (resends), 9b9cf285's backup during a fence, c220f39e (divided batches), the new condition of bf58592f, and the commits after ecea6824.
 
-The check against all 174 promises found 24 to hold and 4 broken by one bug, which is fixed. It checked 64 in part, and **82 not at all**, among them scale, clocks, upgrades, sign-in and the audit.
+The check against all 174 promises, at 1b66d206, found 29 to hold and 18 broken by nine new and four known bugs. The nine are fixed. It checked 68 in part, and **59 not at all**, among them scale and clocks.
+No black-box test has reached manifest files.
 
 Leads that nobody has reproduced or listed:
 
+- A node that was paused, removed and resumed after a `complete` erasure wrote the value into the audit, once. A degraded node may mask audit text without a new rule.
+- Three paused nodes had ended without a log line, possibly through the harnesses.
+- A rollback to 0.5.0 during a deferred resolution lost 2 of 24 pages, once.
+- After `rollups/` was deleted, reads took 55 to over 70 s on saturated cores. After a double loss, a snapshot of 70 s got 503.
+- A recreated rule file stalls during a bucket outage, and a reload of the UI during an update can store a note twice.
+- Counter charts of the UI halve for a step when one of two series resets.
 - A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
-- The status said safe about 0.5 s after a voter was added, before a double fault.
-- A merge that divides an origin's rows, and the loss of one output, may double the resend of logs with times in milliseconds.
-- On starved CPUs, one spread snapshot lacked 13 s of batches without `X-Snapshot-Delay-Seconds`, and 54 streams needed over 2 minutes to resend cold rows after a recovery.
+- On starved CPUs, one spread snapshot lacked 13 s of batches without `X-Snapshot-Delay-Seconds`.
 
 ## Reproductions
 
 | Scripts | Build | Result |
 |---|---|---|
-| R, S, V, W and both histories, without the two of overload | e2c8589f | 67 of 70. `alert_listing_exceeds_memory` passes since e8a5e342. `public_reports_0_5_0` (UserInfo) and `restore_drops_repeated_log_line` (IDs) fail one case each, which the review of the reports does not require. |
-| T, U and `score_fleet` | 9ef93e0a | 28 of 28, and 96 of 96 |
-| `investigations_collapse_around_zone_outage` | 187e57e3 | Fails two checks after the zone's return. |
+| R, S, V and W, without the two of overload | a9e8eeae | 66 of 68. `public_reports_0_5_0` (UserInfo) and `restore_drops_repeated_log_line` (IDs) fail one case each, which the review of the reports does not require. |
+| T and U | 6001e77f | 28 of 28 |
+| `score_fleet` | ecea6824 | 96 of 96 |
+| `investigations_collapse_around_zone_outage` | 1b66d206 | Passes twice. A tester's variant missed the check of the recovery once in two runs. |
 | `restart_of_all_nodes_under_load` | 187e57e3 | Passes at scale 0.02. At 0.04, on a starved machine, its control failed too. |
-| 90 of the 186 older ones, in random order | 9ef93e0a | 89 pass. `autoscaling_keeps_fleet_inconclusive` was stopped after 600 s of its 11 minutes; it passed before 0c3a690a. **The others last ran before 7c37d829.** |
+| The 189 others | 1b66d206 | OLDER |
+
+On 261 fresh cases of the held-out and `null` suites (`-seed 88001 -seeds 3`), ecea6824 neither gains nor loses against 1b66d206: 82 of 96 first causes are right, and 2 of 165 healthy cases have a cause.
 
 ## Cost
 
@@ -84,12 +101,13 @@ With incidents, the medians lie inside the range of 0.5.0's runs, and one run ha
 
 ## Tests
 
-- Independent model reviewers checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed), and the lost assertions are restored.
-- The delays during faults, full disks and most [values that masks cannot reach](bugs/values-that-masks-cannot-reach.md) have no expected-failure test.
-- `internal/tier/mover` is not under the race detector: its tests have timeouts of under 2 s, which many then miss. One run showed no race. One of them also failed once at a load average of 1,000.
-- The race detector's runtime crashed once in a `synctest` simulation of the limit on investigations, as in golang/go#78156. Those tests now run without it. Other packages still combine the two.
+- Independent model reviewers checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed). Replaced inputs are restored, as assertions or as expected failures.
+- `TestOneZoneCanFailAsAnotherReturns` failed once under load. Its [probable cause](bugs/suspension-with-unreachable-witnesses.md) is fixed, and the test is unchanged.
+- The delays during faults and most [values that masks cannot reach](bugs/values-that-masks-cannot-reach.md) have no expected-failure test.
+- `internal/tier/mover` is not under the race detector: its tests have timeouts of under 2 s, which many then miss. One of them also failed once at a load average of 1,000.
+- The race detector's runtime crashed once in a `synctest` simulation of the limit on investigations, as in golang/go#78156. Those tests run without it. Other packages still combine the two.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.
 - `TestRecoveredShardResumesItsStreams` has only three voters.
-- Not every fix has a test that was seen to fail, or a rerun on real processes. 116 of the release's 266 bug files name no cost.
-- Some fixes are a rule or threshold for one kind of example, and nobody has checked them on unseen data: a host's 80% of the bad calls, the 6 minutes of a limit, the words of a rate's name, and the dialing
-  prefixes and records of C# in `internal/redact`. Few special cases were deleted: since 0.5.0, `investigate` has grown from 34,024 to 38,241 lines, and `redact` from 2,221 to 5,071.
+- Not every fix has a test that was seen to fail, or a rerun on real processes. The costs in 107 bug files were inferred from their diffs, not measured.
+- Some fixes are a rule or threshold for one kind of example: a host's 80% of the bad calls, the 6 minutes and 1% of a limit, the words of a rate's name, the young pools of a JVM, and the dialing prefixes, escapes and
+  records of C# in `internal/redact`. Few special cases were deleted: since 0.5.0, `investigate` has grown from 34,024 to about 39,000 lines, and `redact` from 2,221 to about 5,800.

@@ -43,6 +43,7 @@ stack dumps did not repeat that, so the cause is unknown. Requests under snapsho
 The other analyses then took 3 s on average, but only a refusal ended the exemption of the oldest. Now any analysis of the node that succeeds after
 `targetLatency` ends it too. One that is canceled does not, or two long ones would cancel each other's retries for ever. Cost: a long analysis gets 429 while a backlog makes others slow.
 Two runs before that change passed every check, with attempts of at most 40 s, so the script does not show its effect.
+In a tester's two runs afterwards, all attempts ended within 40 s, but only 25% and 54% of the capacity was back 90 s after the return.
 
 **Open.** An analysis that delays no other has no deadline, as in 0.5.0. An exemption that lasts only while it completes steps would end the single step that reads a long cold window.
 
