@@ -30,7 +30,7 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. A reviewer calls these n
 2. **Inhibitions while a host is late**, which plain use triggers: [pages are lost](bugs/catch-up-loses-page-after-inhibition.md), more often than in 0.5.0, and [inhibited alerts page](bugs/catch-up-pages-inhibited-alert.md), a regression.
    The second file has an untried design for both.
 3. A lost object that returns after a resend can still lose or double rows: `equal_lines_of_two_returned_parts`, `changed_host_rule_doubles_returned_part` and `returned_part_of_old_release_doubles`.
-4. Leaks after `complete`: `deleted_rule_keeps_unmatched_copy` and `unusual_spelling_keeps_value`.
+4. Leaks after `complete`: `deleted_rule_keeps_unmatched_copy`, `unusual_spelling_keeps_value`, `repeat_ends_before_cancel`, and the audit of a paused node that was removed.
 5. False `no_anomaly`: a release that stops calling a rare service, one stuck queue among many, sparse failures that pause, and unknown conventions of proxies and loggers.
 6. Other regressions of 0.6.0: erasures that are needlessly `incomplete` (after a cancel, before `finalize-upgrade`, or beside an overlapping match), masks of unmatched text in reports, and a dead node that is taken for drained
    beside sampled spans. A rule on `up` of a service without metrics runs 2 minutes behind.
@@ -38,21 +38,21 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. A reviewer calls these n
 
 These have no attempt in code: the lost page above, `deferred_resolution_repeats_pages`, `returned_part_of_old_release_doubles`, `canceled_erasure_makes_others_incomplete`, `many_matches_are_incomplete_before_finalization`,
 `irate_spikes_at_short_overlap`, `thanos_replica_counts_twice`, `pending_recorded_series_is_absent`, `large_loki_push_loses_trace_link`, `instant_query_omits_lone_sample`, the rest of `reads_omit_silently`,
-the `investigation_` bugs `unknown_*`, `level_word_in_message` and `change_of_host_without_spans`, and two waits of five voters after a second fault during a zone outage.
+that audit, `repeat_ends_before_cancel`, the `investigation_` bugs `unknown_*`, `level_word_in_message` and `change_of_host_without_spans`, and two waits of five voters after a second fault during a zone outage.
 
 ## Independent testing
 
-Twenty-seven model testers have run. Of the latest thirteen, four tried the earlier fixes and found 35 bugs. The nine that tried the fixes of those found about 55 more, and over half of them were regressions of the fixes.
+Twenty-seven model testers have run. Of the latest thirteen, four tried the earlier fixes and found 35 bugs. The nine that tried the fixes of those found about 55 more, and about 40 of them were regressions of the fixes.
 Most are fixed or undone. **Further rules for masks, investigations and resends are more likely to add a bug than an undo is.**
 
-**No tester has tried** 4cad3ddc and 6001e77f (limits, queues and releases), d03d2dc1 (resends), 9b9cf285's backup during a fence, c220f39e (divided batches), the new condition of bf58592f, and the commits after ecea6824.
+**No tester has tried** 4cad3ddc and 6001e77f (limits, queues and releases), d03d2dc1 (resends), 9b9cf285's backup during a fence, c220f39e (divided batches), the new condition of bf58592f, 53f5e6dc (canceled erasures) and the undo ecea6824.
 
 The check against all 174 promises, at 1b66d206, found 29 to hold and 18 broken by nine new and four known bugs. The nine are fixed. It checked 68 in part, and **59 not at all**, among them scale and clocks.
 No black-box test has reached manifest files.
 
 Leads that nobody has reproduced or listed:
 
-- A node that was paused, removed and resumed after a `complete` erasure wrote the value into the audit, once. A degraded node may mask audit text without a new rule.
+- A degraded node may mask audit text without a new rule.
 - Three paused nodes had ended without a log line, possibly through the harnesses.
 - A rollback to 0.5.0 during a deferred resolution lost 2 of 24 pages, once.
 - After `rollups/` was deleted, reads took 55 to over 70 s on saturated cores. After a double loss, a snapshot of 70 s got 503.
@@ -70,7 +70,7 @@ Leads that nobody has reproduced or listed:
 | `score_fleet` | ecea6824 | 96 of 96 |
 | `investigations_collapse_around_zone_outage` | 1b66d206 | Passes twice. A tester's variant missed the check of the recovery once in two runs. |
 | `restart_of_all_nodes_under_load` | 187e57e3 | Passes at scale 0.02. At 0.04, on a starved machine, its control failed too. |
-| The 189 others | 1b66d206 | OLDER |
+| The 189 others | 1b66d206 | 187 pass, two of them in a rerun at a9e8eeae with the right path. `shutdown_with_stalled_disk` fails its excepted case. The control of `zone_outage_evicts_recent_data` failed at a load average of 150. |
 
 On 261 fresh cases of the held-out and `null` suites (`-seed 88001 -seeds 3`), ecea6824 neither gains nor loses against 1b66d206: 82 of 96 first causes are right, and 2 of 165 healthy cases have a cause.
 
