@@ -91,6 +91,9 @@ Each cell has the median of 0.5.0 and then that of the candidate.
 
 With incidents, the medians lie inside the range of 0.5.0's runs, and one run has 40 of its 52 wrong answers, so no gain is shown. A fleet of 4,000 services was not timed.
 
+**In small fleets, the engine takes 1.2 times as long.** `bench/accuracy` with the held-out and `null` suites and `-seed 91001 -seeds 3` ran three times for each of a33b9ddc and e5539257, alternately.
+A case took 137 to 156 ms, and 161 to 174 ms. Both have 88 of 96 first causes right, and 7 and 4 of 165 healthy cases have a cause.
+
 **Ingest shows no cost.** `bench ingest --seed 7 --repeats 1 --duration 3m` ran three times for each of a33b9ddc and 9ef93e0a, alternately, without redaction rules.
 
 | CPU-s per million records | 0.5.0 | 9ef93e0a |
