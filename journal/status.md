@@ -71,6 +71,7 @@ Leads that nobody has reproduced or listed:
 | `investigations_collapse_around_zone_outage` | 1b66d206 | Passes twice. A tester's variant missed the check of the recovery once in two runs. |
 | `restart_of_all_nodes_under_load` | 187e57e3 | Passes at scale 0.02. At 0.04, on a starved machine, its control failed too. |
 | The 189 others | 1b66d206 | 187 pass, two of them in a rerun at a9e8eeae with the right path. `shutdown_with_stalled_disk` fails its excepted case. The control of `zone_outage_evicts_recent_data` failed at a load average of 150. |
+| 104 of those, in random order | ecea6824 | All pass. The others were not run. |
 
 On 261 fresh cases of the held-out and `null` suites (`-seed 88001 -seeds 3`), ecea6824 neither gains nor loses against 1b66d206: 82 of 96 first causes are right, and 2 of 165 healthy cases have a cause.
 
