@@ -76,7 +76,7 @@ func hashTexts(texts maskableTexts) (sum xxh3.Uint128) {
 	return sum
 }
 
-func (s *seriesSearch) addPoints(rows *block.Block) {
+func (s *seriesSearch) addPoints(rows *block.Block, unmaskableHashes []xxh3.Uint128) {
 	if rows.RowCount == 0 {
 		return
 	}
@@ -85,7 +85,7 @@ func (s *seriesSearch) addPoints(rows *block.Block) {
 	if s.hasErasure {
 		texts = listMaskableTexts(rows)
 	}
-	for row, unmaskableHash := range hashUnmaskableValues(rows) {
+	for row, unmaskableHash := range unmaskableHashes {
 		key, point := pointKey{unmaskableHash, hashTexts(maskedTexts[row])}, storedPoint{unmaskableHash, texts[row]}
 		s.pointIndexes[key], s.points = append(s.pointIndexes[key], len(s.points)), append(s.points, point)
 	}

@@ -33,9 +33,9 @@ func (r *RemovedRows) canShareResends(other *catalog.Part) bool {
 }
 
 // hashComparedRows includes the tenant and signal, because the hashes are compared across blocks.
-func hashComparedRows(rows *block.Block) []uint64 {
+func hashComparedRows(rows *block.Block, returnedPart *catalog.Part) []uint64 {
 	hashes, blockHash := make([]uint64, rows.RowCount), xxh3.HashStringSeed(rows.Tenant, uint64(rows.Signal))
-	for row, hash := range (&rowSearch{}).hashRows(rows) {
+	for row, hash := range (&rowSearch{RowQuery: RowQuery{returnedPart: returnedPart}}).hashRows(rows) {
 		hashes[row] = hash.Lo ^ blockHash
 	}
 	return hashes

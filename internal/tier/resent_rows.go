@@ -122,7 +122,7 @@ func (s *Store) findResentRowsInBlock(
 		if err != nil {
 			return err
 		}
-		hashes := hashComparedRows(rows)
+		hashes := hashComparedRows(rows, entry)
 		removedCounts := countRemovedRows(hashes, removedHashes)
 		rows, allHashes := appendRemovedRows(rows, hashes, removedCounts)
 		// A group has the rows of several batches, of which only some can have been resent.
@@ -135,8 +135,8 @@ func (s *Store) findResentRowsInBlock(
 	return resentRows, resentHashes, err
 }
 
-func gatherHashes(hashes []uint64, rows []uint32) []uint64 {
-	gathered := make([]uint64, len(rows))
+func gatherHashes[Hash any](hashes []Hash, rows []uint32) []Hash {
+	gathered := make([]Hash, len(rows))
 	for index, row := range rows {
 		gathered[index] = hashes[row]
 	}

@@ -1,8 +1,11 @@
 package tier
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -46,4 +49,30 @@ func (g *partialGroup) addStoredRow(rowTime int64) {
 func (g *partialGroup) isBesideDivision(rowTime int64) bool {
 	hasTwoTimes := func(times model.TimeRange) bool { return times.End-times.Start > 1 }
 	return rowTime <= g.missing.Start && hasTwoTimes(g.earlier) || rowTime >= g.missing.End-1 && hasTwoTimes(g.later)
+}
+
+// listDividedServices returns the services that a merge can have divided between one of survivingParts and a lost part:
+// those with which one of its outputs ends and another starts. The outputs of one merge have the same AllRowsEpoch.
+func listDividedServices(survivingParts []*catalog.Part, losses []lostParts) (services []string) {
+	for _, lost := range losses {
+		for _, lostPart := range lost.parts {
+			for _, survivingPart := range survivingParts {
+				if lostPart.Kind != catalog.Rewritten || survivingPart.Kind != catalog.Rewritten ||
+					lostPart.AllRowsEpoch != survivingPart.AllRowsEpoch {
+					continue
+				}
+				services = appendSharedBoundary(services, lostPart, survivingPart)
+				services = appendSharedBoundary(services, survivingPart, lostPart)
+			}
+		}
+	}
+	return services
+}
+
+func appendSharedBoundary(services []string, earlier, later *catalog.Part) []string {
+	service := earlier.Segments[len(earlier.Segments)-1].LastService
+	if service == later.Segments[0].FirstService && !slices.Contains(services, service) {
+		return append(services, service)
+	}
+	return services
 }

@@ -95,20 +95,23 @@ type RowQuery struct {
 type rowSearch struct {
 	RowQuery
 	rows         *block.Block
-	hasMask      bool                  // In rows.
-	services     []string              // Of rows, sorted.
-	selector     catalog.Selector      // It has no services if a mask can have changed one.
-	times        []int64               // Sorted.
-	missingCount map[xxh3.Uint128]int  // By the hash of the rows that have not been found.
-	isCandidate  map[xxh3.Uint128]bool // By hashOrigin, for the origins of rows and the stored ones so far.
+	hasMask      bool                     // In rows.
+	services     []string                 // Of rows, sorted.
+	selector     catalog.Selector         // It has no services if a mask or a decoder version can have changed one.
+	times        []int64                  // Sorted.
+	missingCount map[xxh3.Uint128]int     // By the hash of the rows that have not been found.
+	isSearched   map[xxh3.Uint128]bool    // By hashComparedOrigin, for the origins of rows.
+	isCandidate  map[[2]xxh3.Uint128]bool // The results of canHaveOrigin, by hashOrigin and sender.
+	hostAliases  *hostAliases             // Nil without returnedPart.
 	// unequalRows has the stored candidates that equal none of rows, but can by masks. Its keys are the hashes of the
 	// unmaskable values of rows.
 	unequalRows map[xxh3.Uint128][]maskableTexts
 	// series is nil unless the rows are metric points.
-	series          *seriesSearch
-	unreadableParts []unreadablePart
-	losses          []lostParts
-	hasLostParts    bool // At the times of rows.
+	series            *seriesSearch
+	unreadableParts   []unreadablePart
+	losses            []lostParts
+	dividedServices   []string // See listDividedServices.
+	hasUnknownService bool     // In services.
 }
 
 // FindStoredRows returns the ascending indexes of those of rows that have a row of their own in a live part that is not
@@ -117,7 +120,7 @@ func (s *Store) FindStoredRows(ctx context.Context, rows *block.Block, query Row
 	if rows.RowCount == 0 {
 		return nil, nil
 	}
-	search := newRowSearch(rows, query, s.Catalog.State().GetRedaction(rows.Tenant) != nil)
+	search := newRowSearch(rows, query, s.Catalog.State().GetRedaction(rows.Tenant))
 	if query.ChecksOnlyDamage {
 		switch err := s.verifyObjects(ctx, search); {
 		case err == nil:
@@ -144,10 +147,10 @@ func (s *Store) FindStoredRows(ctx context.Context, rows *block.Block, query Row
 	return storedRows, s.checkMissingRows(ctx, search, storedRows)
 }
 
-func newRowSearch(rows *block.Block, query RowQuery, hasHadRules bool) *rowSearch {
+func newRowSearch(rows *block.Block, query RowQuery, redaction *catalog.Redaction) *rowSearch {
 	search := &rowSearch{
 		RowQuery: query, rows: rows, hasMask: hasMaskedValue(rows), times: slices.Sorted(slices.Values(rows.GetTimes())),
-		missingCount: map[xxh3.Uint128]int{}, isCandidate: map[xxh3.Uint128]bool{},
+		missingCount: map[xxh3.Uint128]int{}, isSearched: map[xxh3.Uint128]bool{}, isCandidate: map[[2]xxh3.Uint128]bool{},
 		unequalRows: map[xxh3.Uint128][]maskableTexts{},
 	}
 	search.selector = catalog.Selector{
@@ -157,10 +160,14 @@ func newRowSearch(rows *block.Block, query RowQuery, hasHadRules bool) *rowSearc
 	origins := &rows.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary
 	for code := range uint32(origins.Len()) {
 		search.services = append(search.services, string(block.GetOriginService(origins.Get(code))))
-		search.isCandidate[hashOrigin(origins.Get(code))] = true
+		search.isSearched[search.hashComparedOrigin(origins.Get(code))] = true
 	}
-	if slices.Sort(search.services); !hasHadRules && !search.hasMask {
+	if slices.Sort(search.services); redaction == nil && !search.hasMask && query.returnedPart == nil {
 		search.selector.Services = search.services
+	}
+	search.hasUnknownService = slices.ContainsFunc(search.services, isUnknownService)
+	if redaction != nil && query.returnedPart != nil {
+		search.hostAliases = newHostAliases(rows, redaction.Key)
 	}
 	for _, hash := range search.hashRows(rows) {
 		search.missingCount[hash]++
@@ -181,9 +188,7 @@ func (s *Store) searchParts(ctx context.Context, search *rowSearch) error {
 			})
 			return listedParts, err
 		})
-	search.losses = losses
-	search.hasLostParts = search.hasAcceptedLoss() ||
-		s.Catalog.State().CanHaveLostParts(search.rows.Tenant, search.rows.Signal, search.selector.Times)
+	search.losses, search.dividedServices = losses, listDividedServices(parts, losses)
 	for index := 0; index < len(parts) && err == nil && len(search.missingCount) > 0; index++ {
 		err = s.readIfReadable(ctx, search, parts[index], func() error {
 			reader, err := s.OpenPart(ctx, parts[index])
@@ -240,7 +245,8 @@ func (r *rowSearch) listStoredRows(ctx context.Context) (storedRows []uint32, _ 
 		// Changed limits can have divided a group. A line whose time is finer than a millisecond is rarely repeated.
 		isUnique := !r.IsRestored && r.rows.GetTimes()[row]%int64(time.Millisecond) != 0
 		group := partialGroups[groups[row]]
-		isDivided := group != nil && r.hasLostParts && group.isBesideDivision(r.rows.GetTimes()[row])
+		isDivided := group != nil && group.isBesideDivision(r.rows.GetTimes()[row]) &&
+			slices.Contains(r.dividedServices, r.rows.GetOrigin(int(row)).Service)
 		return group != nil && !r.AcceptsPartialGroups && !isUnique && !isDivided
 	}), nil
 }
@@ -267,16 +273,27 @@ func (r *rowSearch) takeMaskedRow(row uint32, unmaskableHash xxh3.Uint128) bool 
 	return index >= 0
 }
 
+func (r *rowSearch) hashComparedOrigin(origin []byte) xxh3.Uint128 {
+	if r.returnedPart != nil {
+		return hashSentOrigin(origin)
+	}
+	return hashOrigin(origin)
+}
+
 // hashRows returns, for each row, the sum of the hashes of its values.
 func (r *rowSearch) hashRows(rows *block.Block) []xxh3.Uint128 {
-	return addValueHashes(hashOrigins(rows), rows, func(name string) bool {
+	return addValueHashes(mapOrigins(rows, r.hashComparedOrigin), rows, func(name string) bool {
 		return name != block.ColumnOrigin && (r.IsRestored || !slices.Contains(versionedColumns, name))
 	})
 }
 
 // hashUnmaskableValues is hashRows for the values that no mask and no decoder version changes.
 func hashUnmaskableValues(rows *block.Block) []xxh3.Uint128 {
-	return addValueHashes(mapOrigins(rows, hashSender), rows, func(name string) bool {
+	return addUnmaskableHashes(mapOrigins(rows, hashSender), rows)
+}
+
+func addUnmaskableHashes(senderHashes []xxh3.Uint128, rows *block.Block) []xxh3.Uint128 {
+	return addValueHashes(senderHashes, rows, func(name string) bool {
 		return !isMaskable(name) && !slices.Contains(versionedColumns, name)
 	})
 }
@@ -315,6 +332,9 @@ func (r *rowSearch) selectsPart(entry *catalog.Part) bool {
 
 // canHaveService reports whether a stored service equals that of one of the searched rows, apart from masks.
 func (r *rowSearch) canHaveService(stored string) bool {
+	if r.returnedPart != nil && (r.hasUnknownService || isUnknownService(stored)) {
+		return true
+	}
 	if _, exists := slices.BinarySearch(r.services, stored); exists || !r.hasMask && !strings.Contains(stored, maskPrefix) {
 		return exists
 	}
@@ -358,19 +378,31 @@ func (r *rowSearch) searchPart(ctx context.Context, reader *part.Reader) error {
 
 // isCandidateOrigin reports whether a stored origin equals one of the searched rows, apart from masks.
 func (r *rowSearch) isCandidateOrigin(stored []byte) bool {
-	hash := hashOrigin(stored)
-	isCandidate, isKnown := r.isCandidate[hash]
-	if isKnown || !r.hasMask && !hasMask(stored) {
+	alias := r.hostAliases.findAlias(stored)
+	return r.isOwnCandidate(stored) || alias != nil && r.canHaveOrigin(stored, alias.sender)
+}
+
+// isOwnCandidate is isCandidateOrigin without a hostAlias.
+func (r *rowSearch) isOwnCandidate(stored []byte) bool {
+	return r.isSearched[r.hashComparedOrigin(stored)] ||
+		(r.hasMask || hasMask(stored)) && r.canHaveOrigin(stored, hashSender(stored))
+}
+
+// canHaveOrigin reports whether a searched origin of sender differs from stored only by masks and its source.
+func (r *rowSearch) canHaveOrigin(stored []byte, sender xxh3.Uint128) bool {
+	key := [2]xxh3.Uint128{hashOrigin(stored), sender}
+	isCandidate, isKnown := r.isCandidate[key]
+	if isKnown {
 		return isCandidate
 	}
 	origins := &r.rows.FindColumn(block.ColumnOrigin, block.Bytes).Dictionary
-	sender, texts := hashSender(stored), maskableTexts{}.addOrigin(block.ParseOrigin(stored))
+	texts := maskableTexts{}.addOrigin(block.ParseOrigin(stored))
 	for code := uint32(0); int(code) < origins.Len() && !isCandidate; code++ {
 		origin := origins.Get(code)
 		isCandidate = hashSender(origin) == sender &&
 			texts.canEqual(r.allowErasureKeys(maskableTexts{}.addOrigin(block.ParseOrigin(origin))))
 	}
-	r.isCandidate[hash] = isCandidate
+	r.isCandidate[key] = isCandidate
 	return isCandidate
 }
 
@@ -389,17 +421,18 @@ func (r *rowSearch) addCandidates(rows *block.Block) {
 	if len(unequalRows) == 0 || !r.hasMask && !hasMaskedValue(rows) {
 		return
 	}
-	hashes := hashUnmaskableValues(rows)
+	hashes, aliases := r.hashCandidates(rows)
 	unequalRows = slices.DeleteFunc(unequalRows, func(row uint32) bool {
 		_, exists := r.unequalRows[hashes[row]]
 		return !exists
 	})
 	if rows = rows.Take(unequalRows); r.series != nil {
-		r.series.addPoints(rows)
+		r.series.addPoints(rows, gatherHashes(hashes, unequalRows))
 		return
 	}
 	for index, texts := range listMaskableTexts(rows) {
 		hash := hashes[unequalRows[index]]
+		aliases[unequalRows[index]].maskHost(texts, rows.GetOrigin(index))
 		r.unequalRows[hash] = append(r.unequalRows[hash], texts)
 	}
 }

@@ -101,6 +101,9 @@ func (r *rowSearch) listMissingRows(storedRows []uint32) (selectors []catalog.Se
 		if _, isStored := slices.BinarySearch(storedRows, uint32(row)); !isStored {
 			rowTime := r.rows.GetTimes()[row]
 			selector.Services, selector.Times = services, model.TimeRange{Start: rowTime, End: rowTime + 1}
+			if r.returnedPart != nil && slices.ContainsFunc(services, isUnknownService) {
+				selector.Services = nil
+			}
 			selectors = append(selectors, selector)
 		}
 	}

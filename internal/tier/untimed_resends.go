@@ -64,7 +64,7 @@ func (s *Store) CanHaveUntimedResends(ctx context.Context, entry *catalog.Part) 
 
 func hashWithoutTimes(rows *block.Block) []uint64 {
 	hashes := make([]uint64, rows.RowCount)
-	for row, hash := range addValueHashes(hashOrigins(rows), rows, func(name string) bool {
+	for row, hash := range addValueHashes(mapOrigins(rows, hashSentOrigin), rows, func(name string) bool {
 		return name != block.ColumnOrigin && name != block.ColumnTime && !slices.Contains(versionedColumns, name)
 	}) {
 		hashes[row] = hash.Lo
@@ -88,6 +88,9 @@ func (s *Store) visitBlocks(
 			selector.Services = append(selector.Services, rows.Service)
 		}
 		segment.FirstService, segment.LastService = slices.Min(selector.Services), slices.Max(selector.Services)
+		if slices.ContainsFunc(selector.Services, isUnknownService) {
+			selector.Services = nil
+		}
 		if selectors != nil && !canHaveRows(&catalog.Part{Segments: []model.Segment{segment}}, selectors) {
 			continue
 		}

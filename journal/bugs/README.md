@@ -33,7 +33,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A limited erasure of over 256 matches is incomplete before `finalize-upgrade`](many-matches-are-incomplete-before-finalization.md)
-- [A returned part doubled resent records whose source a rule had changed](masked-host-doubles-returned-part.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
 - [A chance pause ends sparse failures](pause-ends-sparse-failures.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
@@ -43,7 +42,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A paused node that was removed writes an erased value into the audit](resumed-removed-node-stores-erased-value.md)
-- [A returned part of release 0.4.0 doubles resent forwarded logs](returned-part-of-old-release-doubles.md)
 - [Rollup files keep the cells of expired rows](rollups-outlive-retention.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A redaction rule masks the last words of an unrelated template](rule-masks-end-of-unrelated-template.md)
@@ -95,6 +93,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
 - [A resend doubled the surviving lines of a batch that a merge had divided](resend-doubles-divided-batch.md)
+- [The resend of a lost batch is a duplicate of an equal batch](resend-matches-equal-batch.md)
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
 - [A revoked token can recover a cluster that has no catalog](revoked-token-works-without-catalog.md)
@@ -526,6 +525,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A mask restarted an alert, or kept its incident open](mask-changes-identity-of-alert.md)
 - [A mask made a JSON body invalid](mask-makes-json-body-invalid.md)
 - [A masked label matched another series](mask-matches-other-series.md)
+- [A returned part doubled resent records whose source a rule had changed](masked-host-doubles-returned-part.md)
 - [A changed mask hid the stored rows of a resend](masked-retry-doubles.md)
 - [A masked series counted as a new one](masked-series-counts-twice.md)
 - [A returned part doubled resent points whose service a rule had masked](masked-service-doubles-returned-points.md)
@@ -711,6 +711,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A returned machine took its name back during a pause](returned-node-takes-name-back.md)
 - [A node remembered the loss of an object that had returned](returned-object-stays-lost.md)
 - [A part that returned doubled resent rows](returned-part-doubles-resent-rows.md)
+- [A returned part of release 0.4.0 doubled resent forwarded logs](returned-part-of-old-release-doubles.md)
 - [The second end of a name made its former instance late](reused-name-makes-former-instance-late.md)
 - [Evicted rollups were rebuilt and evicted again](rollup-eviction-cycle.md)
 - [The end of a rollup eviction lost unflushed rows](rollup-eviction-loses-unflushed.md)

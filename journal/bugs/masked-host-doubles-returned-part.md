@@ -1,21 +1,24 @@
 # A returned part doubled resent records whose source a rule had changed
 
-Status: open
+Status: fixed
 
-**Found by** an independent model tester (`masked_host_resend_doubles_returned_part`), in the fix of [the return of an accepted loss](accepted-loss-returns-after-resend.md).
+**Found by** an independent model tester (`masked_host_resend_doubles_returned_part`, `changed_host_rule_doubles_returned_part`), in the fix of [the return of an accepted loss](accepted-loss-returns-after-resend.md).
 
 **Symptom.** A rule for `host.name` was added or removed between a batch without `X-Source-Id` and its resend. When the lost object returned, each record existed twice.
 
 **Cause.** The source of such a batch is its host, or a shared source while a rule masks that. The comparison at the return required equal sources.
 
-**Failed attempts** (`changed_host_rule_doubles_returned_part`).
+**Fix.** That comparison uses what the sender has sent, not what the store has derived (`tier/derived_origins.go`). The mask of a host has a keyed hash, which proves whether a named source is that host, whatever the rules were.
+A later row that can equal no row of its own source is then compared with those of the other. The change only adds such pairs, and the search of a resend is as before.
+
+**Failed attempts.**
 
 - Taking the masked host for the source of the resend passed a unit test with that assumption, and doubled the records on processes.
-- Replacing such a source on both sides by the host under the current and former rules fixed 2 of another tester's 13 sequences of rules, and broke 6. The mask of a masked host differs from that of the
-  original. It was undone.
+- Replacing such a source on both sides by the host under the current and former rules fixed 2 of 13 sequences of rules, and broke 6. The mask of a masked host differs from that of the original.
 
-**Rejected.** Ignoring the source would remove the equal records of another sender. An exact fix must store whether a source was derived.
+**Rejected.** Ignoring the source would remove the equal records of another sender. Omitting the part in doubt would let one new line of another host [hide it](new-record-hides-returned-part.md).
 
-**Cost.** None.
+**Cost.** A return in a tenant with rules computes a hash for each pair of a named source and a masked host in the compared blocks.
 
-**Test.** In `TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged`, the cases with a derived source are expected to fail.
+**Test.** `TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged` failed without the fix, and has other hosts and sources as its opposite. See also `TestResendWithoutAMaskReplacesOnlyTheLineOfItsHost` and
+`TestEqualLineOfAGatewayHidesNoResendWithAMask`. On processes, all 13 sequences have exact counts, and equal lines of two hosts are kept.

@@ -69,6 +69,26 @@ func TestLinesThatNeighboringBatchesRepeatDoNotCountAsStored(t *testing.T) {
 	}
 }
 
+func TestLinesThatAConcurrentBatchRepeatsDoNotCountAsStored(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	batch := s.buildTicks(0, 4, 1)
+	s.storeBesideLoss(s.buildTicks(0, 3, 1), batch)
+	if count := s.countStoredLines(batch); count != 0 {
+		t.Errorf("stored_count=%d, expected 0", count)
+	}
+}
+
+func TestBatchThatEqualsAnotherIsMissingWithItsPart(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	batch := s.buildTicks(0, 3, 1)
+	s.storeBesideLoss(batch, batch)
+	var violation error
+	if count := s.countStoredLines(batch); count != 0 {
+		violation = fmt.Errorf("stored_count=%d, expected 0, so the resend is a duplicate", count)
+	}
+	knownbugtest.ExpectFailure(t, "resend_matches_equal_batch", violation)
+}
+
 func TestFirstTimeOfADividedBatchIsFoundBesideALostOutput(t *testing.T) {
 	s := newLossScenario(t, Options{})
 	s.storeBesideLoss(s.buildTicks(0, 2, 2), s.buildTicks(2, 8, 2))

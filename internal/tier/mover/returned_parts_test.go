@@ -315,46 +315,71 @@ func (s lossScenario) returnAfterResend(lost *block.Block, buildResend func() *b
 	s.waitForAbsentCount(0)
 }
 
-func TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged(t *testing.T) {
-	// An empty source is the host, or shared if that is masked.
-	type attempt struct {
-		host, source string
-		isMasked     bool
+// attempt is one line of a host. An empty source is the host, or shared if that is masked.
+type attempt struct {
+	host, source string
+	isMasked     bool
+}
+
+// buildAttempts sets the rules of the last of attempts.
+func (s lossScenario) buildAttempts(attempts ...attempt) *block.Block {
+	var rows []blocktest.Row
+	for _, sent := range attempts {
+		command := &catalog.SetRedactionCommand{Tenant: "a", Key: make([]byte, 32)}
+		if sent.isMasked {
+			command.Rules = []redact.Rule{{Attribute: "host.name"}}
+		}
+		s.mustCommit(catalog.Command{SetRedaction: command})
+		row := blocktest.Row{"time": s.lineTime, "service": "a", "host": sent.host}
+		masked, _ := s.state.GetMasker("a").MaskBlock(blocktest.Build("a", model.Logs, row))
+		host := string(block.ParseIdentity(masked.GetOrigin(0).Resource).Host)
+		row["host"], row["source"] = host, cmp.Or(sent.source, host)
+		if sent.isMasked {
+			row["source"] = cmp.Or(sent.source, model.SharedSourcePrefix+"0")
+		}
+		rows = append(rows, row)
 	}
+	return blocktest.Build("a", model.Logs, rows...)
+}
+
+func TestResendWithoutAMaskReplacesOnlyTheLineOfItsHost(t *testing.T) {
+	for resentHost, otherHost := range map[string]string{"h": "i", "i": "h"} {
+		t.Run(resentHost, func(t *testing.T) {
+			s := newLossScenario(t, Options{})
+			expected := blocktest.FormatRows(s.buildAttempts(attempt{otherHost, "", true}, attempt{resentHost, "", false}))
+			s.returnAfterResend(s.buildAttempts(attempt{"h", "", true}, attempt{"i", "", true}),
+				func() *block.Block { return s.buildAttempts(attempt{resentHost, "", false}) })
+			s.verifyRows(s.nodes[0], s.state.GetNewestEpoch(), expected)
+		})
+	}
+}
+
+func TestEqualLineOfAGatewayHidesNoResendWithAMask(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	gatewayRows := blocktest.Build("a", model.Logs,
+		blocktest.Row{"time": s.lineTime, "service": "b", "host": "h", "source": model.SharedSourcePrefix + "0"})
+	s.returnAfterResend(block.Concatenate(s.buildAttempts(attempt{"h", "", false}), gatewayRows),
+		func() *block.Block { return s.buildAttempts(attempt{"h", "", true}) })
+	requireSuccess(t, s.checkRowCount(2))
+}
+
+func TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		lost, resent  attempt
 		expectedCount int
 	}{
-		"added rule":          {attempt{"h", "", false}, attempt{"h", "", true}, 1},
-		"removed rule":        {attempt{"h", "", true}, attempt{"h", "", false}, 1},
-		"agent, added rule":   {attempt{"h", "h", false}, attempt{"h", "h", true}, 1},
-		"agent, removed rule": {attempt{"h", "h", true}, attempt{"h", "h", false}, 1},
-		"other host":          {attempt{"h", "", false}, attempt{"i", "", true}, 2},
-		"other source":        {attempt{"h", "s", false}, attempt{"h", "t", true}, 2},
+		"added rule":               {attempt{"h", "", false}, attempt{"h", "", true}, 1},
+		"removed rule":             {attempt{"h", "", true}, attempt{"h", "", false}, 1},
+		"agent, added rule":        {attempt{"h", "h", false}, attempt{"h", "h", true}, 1},
+		"agent, removed rule":      {attempt{"h", "h", true}, attempt{"h", "h", false}, 1},
+		"other host":               {attempt{"h", "", false}, attempt{"i", "", true}, 2},
+		"other host, removed rule": {attempt{"h", "", true}, attempt{"i", "", false}, 2},
+		"other source":             {attempt{"h", "s", false}, attempt{"h", "t", true}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newLossScenario(t, Options{})
-			buildAttempt := func(sent attempt) *block.Block {
-				command := &catalog.SetRedactionCommand{Tenant: "a", Key: make([]byte, 32)}
-				if sent.isMasked {
-					command.Rules = []redact.Rule{{Attribute: "host.name"}}
-				}
-				s.mustCommit(catalog.Command{SetRedaction: command})
-				row := blocktest.Row{"time": s.lineTime, "service": "a", "host": sent.host}
-				masked, _ := s.state.GetMasker("a").MaskBlock(blocktest.Build("a", model.Logs, row))
-				host := string(block.ParseIdentity(masked.GetOrigin(0).Resource).Host)
-				row["host"], row["source"] = host, cmp.Or(sent.source, host)
-				if sent.isMasked {
-					row["source"] = cmp.Or(sent.source, model.SharedSourcePrefix+"0")
-				}
-				return blocktest.Build("a", model.Logs, row)
-			}
-			s.returnAfterResend(buildAttempt(testCase.lost), func() *block.Block { return buildAttempt(testCase.resent) })
-			if err := s.checkRowCount(testCase.expectedCount); testCase.lost.source == "" && testCase.expectedCount == 1 {
-				knownbugtest.ExpectFailure(t, "changed_host_rule_doubles_returned_part", err)
-			} else {
-				requireSuccess(t, err)
-			}
+			s.returnAfterResend(s.buildAttempts(testCase.lost), func() *block.Block { return s.buildAttempts(testCase.resent) })
+			requireSuccess(t, s.checkRowCount(testCase.expectedCount))
 		})
 	}
 }
@@ -371,7 +396,7 @@ func TestPartReturnsWithoutResentRowsThatAnOlderReleaseHasDecoded(t *testing.T) 
 		return batch.Records.ToBlock()
 	}
 	s.returnAfterResend(decodeRows(otlp.Options{Version: 1}), func() *block.Block { return decodeRows(otlp.Options{}) })
-	knownbugtest.ExpectFailure(t, "returned_part_of_old_release_doubles", s.checkRowCount(1))
+	requireSuccess(t, s.checkRowCount(1))
 }
 
 func TestRestoredPartReturnsWithoutARowOfANewIdentity(t *testing.T) {
