@@ -800,6 +800,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A truncated value kept its prefix](truncated-value-is-not-masked.md)
 - [Two late counter points made a gap of days](two-late-points-block-investigations.md)
 - [Two nodes without a route to the bucket failed half of all cold reads](two-nodes-without-a-bucket-fail-cold-reads.md)
+- [A chart dipped when one of several counters was reset](ui-counter-reset-halves-rate.md)
 - [Charts and evidence merged counters that differ only in their resource or scope](ui-counter-streams-of-one-process.md)
 - [The pages of Coverage lost or leaked their snapshot](ui-coverage-pages-lose-their-pin.md)
 - [A chart spread a burst over the idle time before it](ui-delta-without-interval.md)
@@ -809,6 +810,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The explorer read `<>` as `<`](ui-not-equal-operator.md)
 - [The web UI omitted recorded changes](ui-omits-changes.md)
 - [The web UI repeated rows after a cursor had expired](ui-pages-repeat-rows.md)
+- [A reload during an update stored a note twice](ui-reload-stores-note-twice.md)
 - [A search for a trace ID or with other quotation marks found nothing](ui-search-finds-nothing.md)
 - [Services showed figures of other times](ui-shows-figures-of-other-times.md)
 - [Small errors of the web UI](ui-small-cases.md)

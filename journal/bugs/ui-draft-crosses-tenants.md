@@ -11,8 +11,6 @@ the sent note returned to the form, and the next update stored it again.
 
 **Fix.** A change of the key discards the drafts. A successful update removes the values that it has sent.
 
-**Limit.** After a reload during an update, the stored note is still a draft, and an update with another field stores it again. No test shows that.
-
 **Cost.** A new key of the same tenant discards them too.
 
 **Test.** `TestSignInAndSnapshotRelease`, and `testEditDuringUpdate` in `TestPeopleShareAnIncidentPage`. Both were seen failing.

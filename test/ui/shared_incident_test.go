@@ -3,6 +3,8 @@ package ui_test
 import (
 	"fmt"
 	"net/http"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/client"
@@ -45,6 +47,7 @@ func TestPeopleShareAnIncidentPage(t *testing.T) {
 
 	testNoteDraft(b)
 	testEditDuringUpdate(b)
+	testReloadDuringUpdate(b)
 	b.followLink("a", "Charts and evidence")
 	b.clickElement("summary", "Add to an incident")
 	b.submitForm("Add the report", map[string]string{"id": "1"})
@@ -93,4 +96,29 @@ func testEditDuringUpdate(b *browser) {
 	b.expectText(".event", "A slow note")
 	b.waitUntil(`document.querySelector("[name=note]").value === "" &&
 		document.querySelector("[name=confirmed_cause]").value === "A later cause"`)
+}
+
+// testReloadDuringUpdate checks that a note is stored once, whether or not the request before the reload has stored it.
+func testReloadDuringUpdate(b *browser) {
+	for _, isStored := range []bool{true, false} {
+		note := fmt.Sprintf("A note with is_stored=%t.", isStored)
+		b.waitUntil(fmt.Sprintf(`(sendFetch => window.fetch = (url, options) => options?.method !== "PATCH" ? sendFetch(url, options) :
+			Promise.resolve(%t && sendFetch(url, options)).then(() => new Promise(() => { window.isSent = true; })))(fetch)`, isStored))
+		b.typeText("note", note)
+		b.clickElement("button.primary", "Update")
+		b.waitUntil("window.isSent")
+		b.open("incidents/1")
+		b.typeText("confirmed_cause", "After "+strconv.FormatBool(isStored))
+		b.followLink("button.primary", "Update")
+		b.expectText(".event", "Confirmed the cause: After "+strconv.FormatBool(isStored))
+		if count := strings.Count(b.getText(".card:has(.event)"), note); count != 1 {
+			b.t.Errorf("the timeline has note=%q %d times, expected once", note, count)
+		}
+		b.waitUntil(`document.querySelector("[name=note]").value === ""`)
+	}
+	for range 2 { // A note that is typed again after its confirmation is a new one.
+		b.typeText("note", "Still failing.")
+		b.followLink("button.primary", "Update")
+	}
+	b.waitUntil(`[...document.querySelectorAll(".event")].filter((event) => event.innerText.includes("Still failing.")).length === 2`)
 }

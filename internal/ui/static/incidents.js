@@ -22,7 +22,7 @@ async function fetchIncidents(before) {
 }
 
 /**
- * Submitting the same values again, as after a timeout, changes nothing more.
+ * Submitting the same values again, as after a timeout, changes nothing more. Neither does the same note beside other values.
  * @param {Child[]} fields One named id selects the incident; without it, the form opens one.
  * @param {string} submitLabel @param {Record<string, string>} [fixedValues] @returns {HTMLFormElement}
  */
@@ -31,10 +31,18 @@ function createUpdateForm(fields, submitLabel, fixedValues) {
     const { id, author = localStorage.getItem(authorStorageName) ?? "", ...changes } = { ...fixedValues, ...values };
     if (!Object.values(changes).some(Boolean)) throw new InputError({ [id ? "note" : "title"]: "Enter a text." });
     localStorage.setItem(authorStorageName, author);
-    const sent = draft.save();
-    const response = await sendRequest(id ? `api/v1/incidents/${encodeURIComponent(id)}` : "api/v1/incidents",
-      { method: id ? "PATCH" : "POST", body: { ...changes, author, request_id: sent.requestID } });
-    const incident = await response.json();
+    const sent = draft.recordSubmission();
+    const { note, ...otherChanges } = changes;
+    // An earlier request can have stored the note, which is therefore repeated alone under the ID of that request.
+    const updates = note && sent.sentNote && sent.sentNote.requestID !== sent.requestID
+      ? new Map([[sent.sentNote.requestID, { note }], [sent.requestID, otherChanges]]) : new Map([[sent.requestID, changes]]);
+    let incident;
+    for (const [requestID, update] of updates) {
+      if (!Object.values(update).some(Boolean)) continue;
+      const response = await sendRequest(id ? `api/v1/incidents/${encodeURIComponent(id)}` : "api/v1/incidents",
+        { method: id ? "PATCH" : "POST", body: { ...update, author, request_id: requestID } });
+      incident = await response.json();
+    }
     draft.discardSentValues(sent);
     return buildLink(`incidents/${incident.id}`);
   });

@@ -76,9 +76,14 @@ const streamFields = ["service", "process", "name", "temporality", "labels", "re
 const maxExportMillis = 120_000;
 const counterFields = ["value", "count", "sum"];
 const counterAggregates = [
-  { op: "max", field: "time" }, ...counterFields.flatMap((field) => [{ op: "max", field }, { op: "sum", field }]),
+  { op: "max", field: "time" }, ...counterFields.flatMap((field) => ["max", "sum", "min"].map((op) => ({ op, field }))),
   { op: "min", field: "start_time" },
 ];
+
+/** @param {AggregateRow} row With counterAggregates. @param {string} op @param {string} field @returns {number} */
+function getAggregate(row, op, field) {
+  return Number(row.values[counterAggregates.findIndex((other) => other.op === op && other.field === field)] ?? NaN);
+}
 
 /** @param {AggregateRow} row @returns {boolean} */
 function isDelta(row) {
@@ -90,8 +95,7 @@ function isDelta(row) {
  * @returns {{start: number, end: number, increase: number, isLast: boolean}[]} Of the delta rows, in milliseconds.
  */
 function listDeltas(rows, field) {
-  const sumIndex = 2 + 2 * counterFields.indexOf(field);
-  const deltaRows = rows.filter((row) => isDelta(row) && Number.isFinite(Number(row.values[sumIndex - 1] ?? NaN)));
+  const deltaRows = rows.filter((row) => isDelta(row) && Number.isFinite(getAggregate(row, "max", field)));
   /** @param {AggregateRow} [row] */
   const getTimes = (row) => [row?.values.at(-1), row?.values[0]].map((nanos) => Number(nanos ?? 0) / 1e6);
   return groupRows(deltaRows, streamFields).flatMap(([, stream]) => stream.map((row, index) => {
@@ -100,28 +104,58 @@ function listDeltas(rows, field) {
     const followsPrevious = previousEnd > 0 && (end - previousEnd <= maxExportMillis || (start > 0 && start < end));
     return {
       start: hasOwnStart ? start : followsPrevious ? previousEnd : Math.min(getRowTime(row), end - 1), end,
-      increase: Number(row.values[sumIndex]), isLast: index === stream.length - 1,
+      increase: getAggregate(row, "sum", field), isLast: index === stream.length - 1,
     };
   }));
 }
 
+/** @typedef {{previous: AggregateRow, row: AggregateRow, increase: number}} Increase From the last point of previous to that of row. */
+
 /**
  * @param {AggregateRow[]} rows With counterAggregates, in time order. @param {string} field One of counterFields.
- * @returns {{previous: AggregateRow, row: AggregateRow, increase: number}[]} Between successive cumulative rows.
+ * @returns {AggregateRow[][]} The rows of each cumulative stream.
  */
+function listCumulativeStreams(rows, field) {
+  const numericRows = rows.filter((row) => !isDelta(row) && Number.isFinite(getAggregate(row, "max", field)));
+  return groupRows(numericRows, streamFields).map(([, stream]) => stream);
+}
+
+/** @param {AggregateRow[]} rows @param {string} field @returns {Increase[]} Between the maxima of successive cumulative rows. */
 function listIncreases(rows, field) {
-  const maxIndex = 1 + 2 * counterFields.indexOf(field);
-  const numericRows = rows.filter((row) => !isDelta(row) && Number.isFinite(Number(row.values[maxIndex] ?? NaN)));
-  return groupRows(numericRows, streamFields).flatMap(([, stream]) => stream.slice(1).map((row, index) => {
-    const increase = Number(row.values[maxIndex]) - Number(stream[index].values[maxIndex]);
-    return { previous: stream[index], row, increase };
-  }));
+  return listCumulativeStreams(rows, field).flatMap((stream) => stream.slice(1).map((row, index) =>
+    ({ previous: stream[index], row, increase: getAggregate(row, "max", field) - getAggregate(stream[index], "max", field) })));
+}
+
+/**
+ * A decrease by over half is a reset to 0, if the maxima fall too, which those of two senders with one identity do not.
+ * A smaller one, as from skewed clocks, stays negative. If a reset follows the maximum of a row, its last value is unknown,
+ * so the increase extends to the next row. At an end of stream it is then NaN.
+ * @param {AggregateRow[]} stream @param {string} field @returns {Increase[]}
+ */
+function listIncreasesAcrossResets(stream, field) {
+  /** @type {Increase[]} */
+  const increases = [];
+  let [previous, value, increase] = [stream[0], getAggregate(stream[0], "max", field), 0];
+  for (const [index, row] of stream.entries()) {
+    const [min, max, next] = [getAggregate(row, "min", field), getAggregate(row, "max", field), stream[index + 1]];
+    const hasReset = min >= 0 && min < value / 2;
+    const endsAfterReset = hasReset && max >= value && (!next || getAggregate(next, "max", field) < max);
+    if (index === 0) {
+      if (endsAfterReset) [value, increase] = [0, NaN];
+    } else if (endsAfterReset && next) {
+      [value, increase] = [0, increase + max - value];
+    } else {
+      increases.push({ previous, row, increase: endsAfterReset ? NaN : increase + max - (hasReset && max < value ? 0 : value) });
+      [previous, value, increase] = [row, max, 0];
+    }
+  }
+  return increases;
 }
 
 /**
  * An increase is divided by the time between its points and not by the step, which would cause aliasing.
  * @param {AggregateRow[]} rows @param {string} field @param {number} step In seconds. @param {number[]} times Steps.
- * @returns {Map<number, number>} The increase per second of all streams, by the start of the step.
+ * @returns {Map<number, number>} The increase per second of all streams, by the start of the step. NaN is unknown.
  */
 function computeRates(rows, field, step, times) {
   const deltas = listDeltas(rows, field);
@@ -133,8 +167,9 @@ function computeRates(rows, field, step, times) {
       rates.set(time, (rates.get(time) ?? 0) + (share * increase) / step);
     }
   }
-  for (const { previous, row, increase } of listIncreases(rows, field)) {
-    if (increase < 0) continue; // The increase across a reset is unknown.
+  const increases = listCumulativeStreams(rows, field).flatMap((stream) => listIncreasesAcrossResets(stream, field));
+  for (const { previous, row, increase } of increases) {
+    if (increase < 0) continue;
     const rate = (1e9 * increase) / (Number(row.values[0]) - Number(previous.values[0]));
     for (let time = getRowTime(row); time > getRowTime(previous); time -= 1000 * step) {
       rates.set(time, (rates.get(time) ?? 0) + rate);
@@ -189,8 +224,8 @@ function buildCounterPanels({ rows, step, times }, fields, name, unit) {
   const buildRateGroups = (field, divisorField) => buildGroups(rows, fields, (members) => {
     const [rates, divisors] = [getRates(members, field), divisorField && getRates(members, divisorField)];
     return completeTimes.map((time) => {
-      const [rate, divisor] = [rates.get(time), divisors ? divisors.get(time) : 1];
-      return [time + 500 * step, rate === undefined ? null : computeRatio(rate, divisor ?? 0)];
+      const [rate = NaN, divisor = NaN] = [rates.get(time), divisors ? divisors.get(time) : 1];
+      return [time + 500 * step, Number.isNaN(rate + divisor) ? null : computeRatio(rate, divisor)];
     });
   });
   if (!isSplit && rows.some(({ values }) => values[1] !== null)) {
