@@ -9,7 +9,6 @@ type ReadKind string
 // The kinds of read.
 const (
 	ReadQuery         ReadKind = "native queries"
-	ReadComparison    ReadKind = "comparisons"
 	ReadPromQL        ReadKind = "PromQL"
 	ReadLogQL         ReadKind = "LogQL"
 	ReadJaeger        ReadKind = "the Jaeger API"
@@ -26,7 +25,6 @@ const (
 
 // lastChangeVersions has the last release that changed a kind's results, if that follows minIssuerVersion.
 var lastChangeVersions = map[ReadKind]model.ClusterVersion{
-	ReadComparison:    model.Version060,
 	ReadPromQL:        model.Version060,
 	ReadCoverage:      model.Version060,
 	ReadInvestigation: model.Version060,

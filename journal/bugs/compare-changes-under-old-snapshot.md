@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** `compare` learned to test such values, but shared the kind of read of native queries, which the upgrade does not end.
 
-**Fix.** It has its own kind, and gets 410 under a snapshot that an earlier release has issued.
+**Fix.** Under a snapshot that an earlier release has issued, it tests only the values that 0.5.0 does (`listLiterals050`). A first fix answered 410 there, which made P3 narrower.
 
-**Cost.** Such a comparison needs a new snapshot.
+**Cost.** Such a comparison still [skips those values](compare-skips-some-values.md).
 
-**Test.** `TestRelease050RollsToThisOneAndBack`, seen failing.
+**Test.** `TestRelease050RollsToThisOneAndBack`, with long texts, arrays and a pair of servers, seen failing without `listLiterals050`.

@@ -35,7 +35,7 @@ type earlierRelease struct {
 var (
 	release040 = earlierRelease{"445fe1f5", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`)}
 	release050 = earlierRelease{
-		"a33b9ddc", regexp.MustCompile(`/origins|/coverage|/services|/compare|/prometheus/|/investigations$`),
+		"a33b9ddc", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`),
 	}
 )
 
@@ -167,8 +167,12 @@ func (c *mixedCluster) checkSnapshots(nodeIndex int) {
 	requireSuccess(c.t, err)
 	pinnedReads := listPinnedReads(snapshot.ID)
 	if c.previous != release040 { // That has no comparisons.
-		pinnedReads = append(pinnedReads, read{Method: http.MethodPost, Path: "/api/v1/compare", Request: fmt.Appendf(nil,
-			`{"snapshot": %q, "signal": "logs", "selection": {"filter": [{"field": "service", "op": "=", "value": "sender-0"}]}}`, snapshot.ID)})
+		for signal, filter := range map[string]string{
+			"logs": `"service", "value": "sender-0"`, "traces": `"status", "value": "error"`, "metrics": `"attr.prometheus_replica", "value": "1"`,
+		} {
+			pinnedReads = append(pinnedReads, read{Method: http.MethodPost, Path: "/api/v1/compare", Request: fmt.Appendf(nil,
+				`{"snapshot": %q, "signal": %q, "selection": {"filter": [{"op": "=", "field": %s}]}}`, snapshot.ID, signal, filter)})
+		}
 	}
 	for _, pinnedRead := range pinnedReads {
 		pinnedRead.Response, err = pinnedRead.send(c.t, c.clients[nodeIndex])

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -50,6 +51,7 @@ func (c *mixedCluster) sendReinterpretedRecords() {
 	span.SetStartTimestamp(now)
 	span.SetEndTimestamp(now)
 	span.Events().AppendEmpty().SetName("retry")
+	addComparedSpans(traces.ResourceSpans().AppendEmpty(), now)
 	bodies := map[client.Signal][]byte{} // The marshalers never fail.
 	bodies[client.Metrics], _ = new(pmetric.ProtoMarshaler).MarshalMetrics(metrics)
 	bodies[client.Logs], _ = new(plog.ProtoMarshaler).MarshalLogs(logs)
@@ -60,6 +62,26 @@ func (c *mixedCluster) sendReinterpretedRecords() {
 		acknowledgement, err := c.store.SendBatch(c.t.Context(), batch)
 		requireSuccess(c.t, err)
 		c.commitTokens = append(c.commitTokens, acknowledgement.CommitToken)
+	}
+}
+
+// addComparedSpans adds spans whose failures differ in values that only this release's comparisons test.
+func addComparedSpans(group ptrace.ResourceSpans, now pcommon.Timestamp) {
+	group.Resource().Attributes().PutStr("service.name", "compared")
+	spans := group.ScopeSpans().AppendEmpty().Spans()
+	for index := range byte(200) {
+		span, code := spans.AppendEmpty(), ptrace.StatusCode(2*(index%2))
+		span.SetTraceID(pcommon.TraceID{2, index})
+		span.SetSpanID(pcommon.SpanID{1})
+		span.SetStartTimestamp(now)
+		span.SetEndTimestamp(now)
+		span.Status().SetCode(code)
+		span.Attributes().PutStr("stack", strings.Repeat(code.String(), 300))
+		span.Attributes().PutEmptySlice("codes").AppendEmpty().SetInt(int64(code))
+		flags := span.Attributes().PutEmptySlice("flags")
+		for range 2 {
+			flags.AppendEmpty().SetStr(code.String())
+		}
 	}
 }
 

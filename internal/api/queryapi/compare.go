@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/api"
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/comparison"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
@@ -17,7 +16,7 @@ func (h *handler) serveComparison(writer http.ResponseWriter, httpRequest *http.
 	if err := api.DecodeJSON(httpRequest, &body); err != nil {
 		return err
 	}
-	snapshot, err := h.router.WithReadKind(catalog.ReadComparison).ResolveSnapshot(httpRequest, body.Snapshot)
+	snapshot, err := h.router.ResolveSnapshot(httpRequest, body.Snapshot)
 	if err != nil {
 		return err
 	}

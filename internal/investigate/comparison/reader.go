@@ -2,6 +2,7 @@ package comparison
 
 import (
 	"context"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -144,10 +145,15 @@ func (r *reader) countValues(ctx context.Context, field string) (map[string]fiel
 		if entry.byValue == nil {
 			entry.byValue = map[any]counts{}
 		}
-		if groupValue != nil {
-			entry.present = entry.present.add(weight, row.Values[0])
+		literals, presentCount := slices.Collect(maps.Keys(collectLiterals(groupValue))), 1
+		if r.snapshot.IsIssuedBefore(model.Version060) {
+			literals = listLiterals050(groupValue)
+			presentCount = len(literals)
 		}
-		for value := range collectLiterals(groupValue) {
+		if groupValue != nil {
+			entry.present = entry.present.add(weight, float64(presentCount)*row.Values[0])
+		}
+		for _, value := range literals {
 			entry.byValue[value] = entry.byValue[value].add(weight, row.Values[0])
 		}
 		table[field] = entry
