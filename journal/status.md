@@ -21,7 +21,6 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. A reviewer calls these n
 - P18 and P163: without the catalog, a sender with a sign-in token gets 503.
 - P165: a node that stops without the catalog loses the text of its audit records.
 - P169: an address inside a longer one is kept, and the erasure is `incomplete`.
-- P3: `compare` gets 410 under a snapshot of 0.5.0.
 - P21 and P71: a new cluster waits for its bucket, and a backup for uploads.
 
 ## Worst open bugs
@@ -37,7 +36,7 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. A reviewer calls these n
 7. Healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
 
 These have no attempt in code: the lost page above, `deferred_resolution_repeats_pages`, `returned_part_of_old_release_doubles`, `canceled_erasure_makes_others_incomplete`, `many_matches_are_incomplete_before_finalization`,
-`irate_spikes_at_short_overlap`, `thanos_replica_counts_twice`, `pending_recorded_series_is_absent`, `large_loki_push_loses_trace_link`, `instant_query_omits_lone_sample`, the rest of `reads_omit_silently`,
+`irate_spikes_at_short_overlap`, `thanos_replica_counts_twice`, `pending_recorded_series_is_absent`, `instant_query_omits_lone_sample`, the rest of `reads_omit_silently`,
 that audit, `repeat_ends_before_cancel`, the `investigation_` bugs `unknown_*`, `level_word_in_message` and `change_of_host_without_spans`, and two waits of five voters after a second fault during a zone outage.
 
 ## Independent testing
@@ -56,8 +55,7 @@ Leads that nobody has reproduced or listed:
 - Three paused nodes had ended without a log line, possibly through the harnesses.
 - A rollback to 0.5.0 during a deferred resolution lost 2 of 24 pages, once.
 - After `rollups/` was deleted, reads took 55 to over 70 s on saturated cores. After a double loss, a snapshot of 70 s got 503.
-- A recreated rule file stalls during a bucket outage, and a reload of the UI during an update can store a note twice.
-- Counter charts of the UI halve for a step when one of two series resets.
+- A recreated rule file stalls during a bucket outage.
 - A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
 - On starved CPUs, one spread snapshot lacked 13 s of batches without `X-Snapshot-Delay-Seconds`.
 

@@ -271,8 +271,16 @@ const (
 )
 
 func (d *decoder) decodeRequest(payload []byte) {
-	if d.options.Version >= 4 {
-		_, payload = splitAmendment(payload)
+	switch identifyingBytes, content, hasEdits := splitAmendment(payload); {
+	case hasEdits && d.options.Version >= 5:
+		if d.options.Reserve != nil {
+			if d.err = d.options.Reserve(int64(len(payload))); d.err != nil {
+				return
+			}
+		}
+		payload = applyEdits(identifyingBytes, content)
+	case !hasEdits && d.options.Version >= 4:
+		payload = content
 	}
 	request, hasGroup := wire.NewMessage(payload), false
 	for d.err == nil && request.Next() {

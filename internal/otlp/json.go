@@ -56,7 +56,7 @@ func ConvertJSONWithin(
 	if err == nil && reserve != nil {
 		err = reserve(int64(len(payload) + 2*len(exactPayload)))
 	}
-	if payload = appendAmendment(payload, exactPayload); len(payload) > MaxPayloadBytes {
+	if payload = appendAmendment(payload, amendmentField, exactPayload); len(payload) > MaxPayloadBytes {
 		return nil, errConversionTooLarge
 	}
 	return payload, err

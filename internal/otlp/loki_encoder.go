@@ -51,8 +51,12 @@ func convertLokiPush(
 	if err != nil || !encoder.needsAmendment {
 		return payload, err
 	}
-	exactPayload, err := convert(body, &lokiEncoder{reserve: reserve, isExact: true})
-	sizeBytes := len(payload) + len(exactPayload) + lokiFieldBytes
+	content, err := convert(body, &lokiEncoder{reserve: reserve, isExact: true})
+	fieldNumber := amendmentField
+	if err == nil && len(payload)+len(content)+lokiFieldBytes > MaxPayloadBytes {
+		fieldNumber, content = editsField, encodeEdits(payload, content)
+	}
+	sizeBytes := len(payload) + len(content) + lokiFieldBytes
 	if errors.Is(err, errConversionTooLarge) || sizeBytes > MaxPayloadBytes {
 		return payload, nil // Release 0.5.0 accepts this request.
 	}
@@ -62,7 +66,7 @@ func convertLokiPush(
 	if err != nil {
 		return nil, err
 	}
-	return appendAmendment(payload, exactPayload), nil
+	return appendAmendment(payload, fieldNumber, content), nil
 }
 
 // beginStream ends the current stream. If rejection is not empty, the entries of the new one are rejected.

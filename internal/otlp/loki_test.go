@@ -2,6 +2,7 @@ package otlp_test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"testing"
@@ -231,11 +232,58 @@ func TestLokiPushKeepsItsIdentifyingBytes(t *testing.T) {
 	}
 }
 
-func TestKnownBugLargeLokiPushLosesItsAmendment(t *testing.T) {
-	const lineBytes = 1 << 16
-	body := encodeLokiStream(`{app="a"}`, 1700000000, 0, strings.Repeat("x", lineBytes), otlp.MaxPayloadBytes/2/lineBytes+1,
-		"trace_id", "a3ce929d0e0e4736")
-	payload, err := otlp.SyntaxLokiProtobuf.Convert(model.Logs, body, nil, nil)
+// The rows of a push without room for a second copy must be those of its parts.
+func TestLargeLokiPushKeepsItsAmendment(t *testing.T) {
+	const shortID, longID = "a3ce929d0e0e4736", "4bf92f3577b34da6a3ce929d0e0e4736"
+	var request, expectedIdentifyingBytes, expectedExactBytes []byte
+	for index, metadata := range []string{
+		"trace_id " + shortID, "trace_id " + longID, "", "trace_id " + strings.ToUpper(longID) + " user 7 span_id " + strings.ToUpper(shortID),
+		"detected_level error level info",
+	} {
+		for _, lineBytes := range []int{70, 1<<14 - 60, 1 << 22} { // The lengths have 1 to 4 bytes.
+			body := encodeLokiStream(fmt.Sprintf(`{app="a%d"}`, index), 1700000000, 0, strings.Repeat("x", lineBytes), 2,
+				strings.Fields(metadata)...)
+			payload, err := otlp.SyntaxLokiProtobuf.Convert(model.Logs, body, nil, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			stream, _ := snappy.Decode(nil, body)
+			request, expectedExactBytes = append(request, stream...), append(expectedExactBytes, otlp.GetExactBytes(payload)...)
+			expectedIdentifyingBytes = append(expectedIdentifyingBytes, otlp.GetIdentifyingBytes(payload)...)
+		}
+	}
+	payload, err := otlp.SyntaxLokiProtobuf.Convert(model.Logs, snappy.Encode(nil, request), nil, nil)
+	if err != nil || len(expectedExactBytes) < otlp.MaxPayloadBytes/2 || otlp.MeasureSentBytes(payload) > len(expectedExactBytes)+1000 {
+		t.Fatalf("error=%v payload_bytes=%d exact_bytes=%d", err, len(payload), len(expectedExactBytes))
+	}
+	if !bytes.Equal(otlp.GetIdentifyingBytes(payload), expectedIdentifyingBytes) {
+		t.Error("the identifying bytes differ from those of the parts")
+	}
+	if !bytes.Equal(otlp.GetExactBytes(payload), expectedExactBytes) {
+		t.Error("the exact bytes differ from those of the parts")
+	}
+	for version, expectedCount := range map[int]int{4: 0, 5: 6} { // Release 0.5.0 ignores the amendment.
+		batch, err := otlp.Decode(payload, otlp.Options{Signal: model.Logs, Version: version})
+		if err != nil {
+			t.Fatal(err)
+		}
+		rows, count := batch.Records.ToBlock(), 0
+		for row := range rows.RowCount {
+			if id, _ := rows.FindValue("trace_id", row); hex.EncodeToString(id.Bytes) == strings.Repeat("0", 16)+shortID {
+				count++
+			}
+		}
+		if count != expectedCount {
+			t.Errorf("version=%d links line_count=%d to the short ID, expected %d", version, count, expectedCount)
+		}
+	}
+}
+
+func TestKnownBugLargestLokiPushLosesItsAmendment(t *testing.T) {
+	const lineCount = 1 << 14
+	const overheadBytes = 60 // Those of a line are fewer in the identifying form, and more in the exact one.
+	payload, err := otlp.SyntaxLokiProtobuf.Convert(model.Logs, encodeLokiStream(`{app="a"}`, 1700000000, 0,
+		strings.Repeat("x", otlp.MaxPayloadBytes/lineCount-overheadBytes), lineCount, "trace_id", "a3ce929d0e0e4736"), nil, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,7 +28,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Failures in some counters of proxies give `no_anomaly`](investigation-unknown-outcome-metrics.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [`irate` spikes when a process replaces another within one export interval](irate-spikes-at-short-overlap.md)
-- [A Loki push above 32 MiB loses the link of a 16-digit trace ID](large-loki-push-loses-trace-link.md)
+- [A large Loki push loses the link of a 16-digit trace ID](large-loki-push-loses-trace-link.md)
 - [An erasure waits for the snapshots of expired parts](later-snapshot-delays-erasure.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)

@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** A push converts to the bytes of 0.5.0 again. If the corrected form differs, it follows as an amendment, as for OTLP JSON. It starts at `finalize-upgrade`, and counts once toward the
 tenant's rate; an independent model tester found that it had halved that.
 
-**Cost.** Such a push is converted twice, and has twice the bytes in the write-ahead log. If both forms together exceed the limit of a payload, it is stored as in 0.5.0.
+**Cost.** Such a push is converted twice, and has twice the bytes in the write-ahead log. If both forms together exceed the limit of a payload, it [has only their differences](large-loki-push-loses-trace-link.md).
 
 **Test.** `TestLokiPushKeepsItsIdentifyingBytes`, with digests from 0.5.0, seen failing.
