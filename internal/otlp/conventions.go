@@ -1,6 +1,8 @@
 package otlp
 
 import (
+	"cmp"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -82,22 +84,36 @@ func (d *decoder) deriveSeverityNumber(severityText []byte, body *scalar) int64 
 }
 
 func (d *decoder) findLevel(body *scalar) semconv.Level {
+	var attributeFields, bodyFields semconv.LoggerFields
 	for index := range d.attributes {
-		if field := &d.attributes[index]; field.value.valueType == block.String && semconv.IsLevelKey(field.key) {
+		field := &d.attributes[index]
+		if d.options.Version >= 5 && semconv.IsLoggerField(field.key) {
+			d.scratch = field.value.toValue().AppendText(d.scratch[:0])
+			attributeFields.Add(field.key, d.scratch)
+		}
+		if field.value.valueType == block.String && semconv.IsLevelKey(field.key) {
 			if level := semconv.ParseLevel(d.removeColors(field.value.bytes)); level != semconv.LevelUnknown {
 				return level
 			}
 		}
 	}
 	if body.valueType == block.String {
-		return semconv.FindBodyLevel(d.removeColors(body.bytes), d.options.Version >= 5)
+		return cmp.Or(semconv.FindBodyLevel(d.removeColors(body.bytes), d.options.Version >= 5), attributeFields.GetLevel())
 	}
+	hasLevelKey := false
 	for key, value := range body.toValue().Fields() {
-		if semconv.IsLevelKey(key) {
-			return semconv.ParseLevel(d.removeColors(value.Bytes))
+		if !hasLevelKey && semconv.IsLevelKey(key) {
+			if level := semconv.ParseLevel(d.removeColors(value.Bytes)); level != semconv.LevelUnknown {
+				return level
+			}
+			hasLevelKey = true
+		}
+		if d.options.Version >= 5 && semconv.IsLoggerField(key) {
+			d.scratch = value.AppendText(d.scratch[:0])
+			bodyFields.Add(key, d.scratch)
 		}
 	}
-	return semconv.LevelUnknown
+	return cmp.Or(bodyFields.GetLevel(), attributeFields.GetLevel())
 }
 
 // removeColors is semconv.RemoveColors from decoder version 4. It overwrites d.scratch.

@@ -9,12 +9,11 @@ import (
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
-	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 func TestLevelOfARecordPrecedesThatOfItsSubject(t *testing.T) {
 	const infoNumber, errorNumber, fatalNumber = 9, 17, 21
-	for fields, expectedNumbers := range map[string][2]int64{ // For decoder versions 4 and 5.
+	checkSeverityNumbers(t, map[string][2]int64{
 		formatBody(`{"alert":{"level":"critical"},"level":"info"}`):       {fatalNumber, infoNumber},
 		formatBody(`{"msg":"}","alert":{"level":"crit"},"level":"info"}`): {fatalNumber, infoNumber},
 		formatBody(`12:00 {"alert":{"level":"crit"},"level":"info"}`):     {fatalNumber, infoNumber},
@@ -25,38 +24,54 @@ func TestLevelOfARecordPrecedesThatOfItsSubject(t *testing.T) {
 		formatBody(`{"log":{"level":"error"},"message":"failed"}`):        {errorNumber, errorNumber},
 		formatBody(`{"level":"premium","severity":"ERROR"}`):              {errorNumber, errorNumber},
 		formatBody(`{"level":"error","level":"info"}`):                    {errorNumber, errorNumber},
-	} {
-		payload := mustSucceed(convertRecords(model.Logs, `{"timeUnixNano":$T,`+fields+`}`))
+	})
+}
+
+// checkSeverityNumbers compares the severity numbers that decoder versions 4 and 5 give a record with each key as its JSON fields.
+func checkSeverityNumbers(t *testing.T, testCases map[string][2]int64) {
+	t.Helper()
+	for fields, expectedNumbers := range testCases {
 		for index, expected := range expectedNumbers {
-			rows := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs, Version: 4 + index})).Records.ToBlock()
-			if actual := rows.FindColumn(block.ColumnSeverityNumber, block.Int).GetRowInt(0); actual != expected {
+			if actual := decodeSeverityNumber(fields, 4+index); actual != expected {
 				t.Errorf("%s: version=%d gives severity_number=%d, expected %d", fields, 4+index, actual, expected)
 			}
 		}
 	}
 }
 
-func TestKnownBugLevelsOfPinoAndSerilogAreUnknown(t *testing.T) {
-	for _, body := range []string{`{"level":50,"time":1799570000000,"msg":"failed"}`, `{"@t":"2027-01-10T08:00:00Z","@l":"Error","@m":"failed"}`} {
-		payload := mustSucceed(convertRecords(model.Logs, `{"timeUnixNano":$T,"body":{"stringValue":`+strconv.Quote(body)+`}}`))
-		rows := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs})).Records.ToBlock()
-		var violation error
-		if number := rows.FindColumn(block.ColumnSeverityNumber, block.Int).GetRowInt(0); number != semconv.LevelError.GetNumber() {
-			violation = fmt.Errorf("body=%s gives severity_number=%d", body, number)
-		}
-		knownbugtest.ExpectFailure(t, "investigation_unknown_level_fields", violation)
+func decodeSeverityNumber(fields string, version int) int64 {
+	payload := mustSucceed(convertRecords(model.Logs, `{"timeUnixNano":$T,`+fields+`}`))
+	rows := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs, Version: version})).Records.ToBlock()
+	if column := rows.FindColumn(block.ColumnSeverityNumber, block.Int); column != nil {
+		return column.GetRowInt(0)
 	}
+	return 0
+}
+
+func TestLevelsOfPinoBunyanAndSerilog(t *testing.T) {
+	const infoNumber, warnNumber, errorNumber, fatalNumber = 9, 13, 17, 21
+	const process = `{"key":"pid","value":{"intValue":"7"}},{"key":"hostname","value":{"stringValue":"a"}}`
+	checkSeverityNumbers(t, map[string][2]int64{
+		formatBody(`{"level":50,"time":1799570000000,"msg":"failed"}`):                                  {0, errorNumber},
+		formatBody(`{"level":30,"time":1799570000000,"severity":"critical","msg":"alert saved"}`):       {fatalNumber, infoNumber},
+		formatBody(`{"name":"api","hostname":"a","pid":7,"level":40,"msg":"slow","v":0}`):               {0, warnNumber},
+		formatBody(`stdout F {"level":50,"time":1,"pid":7,"hostname":"a","msg":"failed"}`):              {0, errorNumber},
+		formatBody(`{"@t":"2027-01-10T08:00:00Z","@m":"failed","@l":"Error","Level":"Debug"}`):          {5, errorNumber},
+		`"attributes":[{"key":"level","value":{"doubleValue":50}},` + process + `]`:                     {0, errorNumber},
+		`"attributes":[{"key":"@l","value":{"stringValue":"Warning"}}]`:                                 {0, warnNumber},
+		`"body":{"kvlistValue":{"values":[{"key":"level","value":{"intValue":"50"}},` + process + `]}}`: {0, errorNumber},
+		`"attributes":[{"key":"level","value":{"intValue":"50"}}]`:                                      {0, 0},
+		formatBody(`{"level": 50, "time": 1799570000, "msg": "of another library"}`):                    {0, 0},
+		formatBody(`{"level":50,"player":"a"}`):                                                         {0, 0},
+		formatBody(`{"level":500,"time":1,"pid":7,"hostname":"a"}`):                                     {0, 0},
+		formatBody(`{"pid":7,"hostname":"a","player":{"level":50}}`):                                    {0, 0},
+		formatBody(`{"severity":"INFO","pid":7,"hostname":"a","level":50}`):                             {infoNumber, infoNumber},
+	})
 }
 
 // compareSeverityNumber returns an error unless a log record with the JSON fields gets the severity number expected.
 func compareSeverityNumber(fields string, expected int64) error {
-	payload := mustSucceed(convertRecords(model.Logs, `{"timeUnixNano":$T,`+fields+`}`))
-	rows := mustSucceed(otlp.Decode(payload, otlp.Options{Signal: model.Logs, Version: 5})).Records.ToBlock()
-	var actual int64
-	if column := rows.FindColumn(block.ColumnSeverityNumber, block.Int); column != nil {
-		actual = column.GetRowInt(0)
-	}
-	if actual != expected {
+	if actual := decodeSeverityNumber(fields, 5); actual != expected {
 		return fmt.Errorf("%s: severity_number=%d, expected %d", fields, actual, expected)
 	}
 	return nil
@@ -78,9 +93,25 @@ func TestKnownBugTheFirstOfTwoLevelKeysCounts(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnUppercaseWordOfAMessageIsItsLevel(t *testing.T) {
-	if err := compareSeverityNumber(formatBody("sent SMS alert to customer"), 0); err != nil {
-		t.Error(err)
+func TestAnUppercaseWordOfASentenceIsNoLevel(t *testing.T) {
+	const infoNumber, errorNumber, fatalNumber = 9, 17, 21
+	checkSeverityNumbers(t, map[string][2]int64{
+		formatBody("sent SMS alert to customer"):                           {0, 0},
+		formatBody("sent SMS ALERT to customer"):                           {fatalNumber, 0},
+		formatBody("order 123 set to ERROR state"):                         {errorNumber, 0},
+		formatBody("2027-01-10 08:00:00 sent an SMS ALERT to customer"):    {fatalNumber, 0},
+		formatBody("sent SMS ALERT level=info"):                            {fatalNumber, infoNumber},
+		formatBody("billing ERROR no route"):                               {errorNumber, errorNumber},
+		formatBody("Sun Jan 10 08:00:00 host billing ERROR no route"):      {errorNumber, errorNumber},
+		formatBody("Jan 10 08:00:00 host billing[7]: ERROR no route"):      {errorNumber, errorNumber},
+		formatBody("08:00:00 UTC - billing - MainThread - ERROR - failed"): {errorNumber, errorNumber},
+		formatBody("08:00:00 UTC admin shop ERROR:  no such table"):        {errorNumber, errorNumber},
+		formatBody("[pool worker thread] ERROR no route"):                  {errorNumber, errorNumber},
+	})
+}
+
+func TestKnownBugAnUppercaseWordAmongTheFirstOfAMessageIsItsLevel(t *testing.T) {
+	for _, body := range []string{"sent ALERT to customer", "2027-01-10 08:00:00 sent SMS ALERT to customer"} {
+		knownbugtest.ExpectFailure(t, "investigation_level_word_in_message", compareSeverityNumber(formatBody(body), 0))
 	}
-	knownbugtest.ExpectFailure(t, "investigation_level_word_in_message", compareSeverityNumber(formatBody("sent SMS ALERT to customer"), 0))
 }

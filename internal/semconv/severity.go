@@ -71,20 +71,26 @@ func ParseLevel(text []byte) Level {
 const maxSearchedBytes = 2048
 
 // FindBodyLevel reads a klog header, a level in the header of a text line, or a JSON or logfmt field. A level name in
-// the message itself, as in "no error found", is not a level. See findFieldLevel for prefersOuterField.
-func FindBodyLevel(body []byte, prefersOuterField bool) Level {
+// the message itself, as in "no error found", is not a level. hasRulesOf060 selects the rules of decoder version 5.
+func FindBodyLevel(body []byte, hasRulesOf060 bool) Level {
 	body = body[:min(len(body), maxSearchedBytes)]
 	if len(body) > 0 && body[0] != '{' {
 		hasFields := bytes.IndexByte(body, '=') >= 0 || bytes.IndexByte(body, '{') >= 0
-		if level := findHeaderLevel(body); level != LevelUnknown || !hasFields {
+		if level := findHeaderLevel(body, hasRulesOf060); level != LevelUnknown || !hasFields {
 			return level
 		}
 	}
-	return findFieldLevel(body, prefersOuterField)
+	if hasRulesOf060 {
+		if level := findPinoLevel(body); level != LevelUnknown {
+			return level
+		}
+	}
+	return findFieldLevel(body, hasRulesOf060)
 }
 
 // findHeaderLevel returns the first level name in uppercase or in brackets among the words before any quoted text.
-func findHeaderLevel(body []byte) Level {
+// With skipsSentences, it omits those for which isInSentence holds.
+func findHeaderLevel(body []byte, skipsSentences bool) Level {
 	const maxHeaderWords, maxHeaderBytes = 8, 128
 	if len(body) > 5 && body[5] == ' ' && parseDigits(body[1:5]) > 0 { // klog: Lmmdd.
 		if index := bytes.IndexByte([]byte("IWEF"), body[0]); index >= 0 {
@@ -101,7 +107,7 @@ func findHeaderLevel(body []byte) Level {
 			isColumn := start > 0 && body[start-1] == '\t' && end < len(body) && body[end] == '\t'
 			isValue := start > 0 && (body[start-1] == '=' || body[start-1] == '/')
 			if isBracketed || isPrefix || isColumn || word[len(word)-1]&lowercaseBit == 0 && !isValue {
-				if level := ParseLevel(word); level != LevelUnknown {
+				if level := ParseLevel(word); level != LevelUnknown && (!skipsSentences || !isInSentence(body, start, end)) {
 					return level
 				}
 			}
@@ -111,13 +117,39 @@ func findHeaderLevel(body []byte) Level {
 	return LevelUnknown
 }
 
+// isInSentence reports whether the word body[start:end] continues more plain words than a header has columns: the name
+// of a logger or, after a time, those of a host and a program. A word before a colon is a label.
+func isInSentence(body []byte, start, end int) bool {
+	const minTimeDigitCount = 6
+	if start < 2 || body[start-1] != ' ' || !isLetter(body[start-2]) || end < len(body) && body[end] == ':' {
+		return false
+	}
+	remainingColumnCount, isPlain := 1, false
+	for token := range bytes.FieldsSeq(body[:start]) {
+		digitCount := 0
+		for _, character := range token {
+			if character-'0' <= 9 {
+				digitCount++
+			}
+		}
+		if isPlain = skipWord(token, 0) == len(token); isPlain {
+			remainingColumnCount--
+		} else if digitCount >= minTimeDigitCount {
+			remainingColumnCount = 2
+		}
+	}
+	return isPlain && remainingColumnCount < 0
+}
+
 // findFieldLevel returns the value of the first field with a level key. It ignores the contents of quoted values. With
-// prefersOuterField, a less nested field with the same key replaces it, because the first can be that of an alert in the record.
-func findFieldLevel(body []byte, prefersOuterField bool) (level Level) {
+// hasRulesOf060, a less nested field with the same key replaces it, because the first can be that of an alert in the
+// record, and the outermost fields of JSON can be LoggerFields.
+func findFieldLevel(body []byte, hasRulesOf060 bool) (level Level) {
+	var loggerFields LoggerFields
 	var levelKey []byte
-	var depth, levelDepth int
+	depth, levelDepth, objectDepth := 0, 0, 1
 	if len(body) > 0 && body[0] == '{' {
-		depth = -1
+		depth, objectDepth = -1, 0
 	}
 	for start := 0; start < len(body); {
 		end := skipWord(body, start)
@@ -131,11 +163,18 @@ func findFieldLevel(body []byte, prefersOuterField bool) (level Level) {
 		case '}':
 			depth--
 		}
-		if end < len(body) && body[end] == separator && IsLevelKey(key) {
+		isKey := end < len(body) && body[end] == separator
+		if isKey && hasRulesOf060 && separator == ':' && depth == objectDepth && IsLoggerField(key[1:len(key)-1]) {
+			value := bytes.TrimLeft(body[end+1:], `" `)
+			if loggerFields.Add(key[1:len(key)-1], value[:skipValue(value)]); loggerFields.GetLevel() != LevelUnknown {
+				return loggerFields.GetLevel()
+			}
+		}
+		if isKey && IsLevelKey(key) {
 			value := bytes.TrimLeft(body[end+1:], `" `)
 			fieldLevel := ParseLevel(value[:skipWord(value, 0)])
 			if fieldLevel != LevelUnknown && (level == LevelUnknown || depth < levelDepth && bytes.Equal(key, levelKey)) {
-				if level, levelKey, levelDepth = fieldLevel, key, depth; depth <= 0 || !prefersOuterField {
+				if level, levelKey, levelDepth = fieldLevel, key, depth; depth <= 0 || !hasRulesOf060 {
 					break
 				}
 			}

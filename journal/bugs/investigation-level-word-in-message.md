@@ -1,6 +1,6 @@
 # An uppercase word of a message is its level
 
-Status: open
+Status: limit
 
 **Found by** an independent model tester (`investigation_level_word_in_message`). 0.5.0 has it too.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** A level in uppercase counts anywhere among the first 8 words of a body, because a time, host, thread or logger can precede it.
 
-**Fix.** None was tried. It needs a decoder version, and a rule that tells such a prefix from the words of a message.
+**Fix.** From decoder version 5, such a word belongs to the message if more plain words precede it than a header has columns: one, or two after a time. The tester's case is `no_anomaly` on real processes.
 
-**Cost.** None.
+**Limit.** `sent ALERT to customer` has the form of `billing ALERT disk full`, and after a time `sent SMS ALERT` has that of a host, a program and a level. No rule on one line can tell them apart, and ignoring both would hide errors.
 
-**Test.** `TestKnownBugAnUppercaseWordOfAMessageIsItsLevel` has the expected failure.
+**Cost.** A header with more bare columns, such as `host billing ERROR` without a time, no longer gives a level.
+
+**Test.** `TestAnUppercaseWordOfASentenceIsNoLevel`, whose main case was an expected failure. `TestKnownBugAnUppercaseWordAmongTheFirstOfAMessageIsItsLevel` has the rest.

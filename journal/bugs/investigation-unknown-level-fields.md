@@ -1,6 +1,6 @@
 # The error logs of Pino and Serilog have no level
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester (`investigation_unknown_level_fields`). 0.5.0 has it too.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** A level is read only from its name, under one of a few keys.
 
-**Fix.** None was built. These are further conventions, which need a decoder version. A number also needs evidence of its library: 40 is a warning in Pino and an error in Python, and syslog's errors are 3 and below.
+**Fix.** From decoder version 5, `@l` is a level. A number needs evidence of its library, because 40 is a warning in Pino and an error in Python: the fields `pid` and `hostname`, or the start that Pino gives a line.
 
-**Cost.** None.
+**Cost.** Records from before `finalize-upgrade` keep no level. Another program that writes `{"level":50,"msg":` is taken for Pino.
 
-**Test.** `TestKnownBugLevelsOfPinoAndSerilogAreUnknown` has the expected failure.
+**Test.** `TestLevelsOfPinoBunyanAndSerilog`, whose two first kinds were expected failures. It also fixes the rows of decoder version 4. The tester's cases pass on real processes.
