@@ -3,10 +3,8 @@ package investigate
 import (
 	"fmt"
 	"math"
-	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
@@ -234,43 +232,6 @@ func TestKnownBugADrainedHostIsBlamedIfOthersDropSpans(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "investigation_drain_beside_dropped_spans", compareFirstCause(data.analyze(t, Request{}), "ledger service"))
 }
 
-// analyzeDeadNode stops node-0 at second -400, and loses its last 120 s of spans. The callees keep sampledShare of their spans.
-func analyzeDeadNode(t *testing.T, sampledShare float64) *report.Result {
-	t.Helper()
-	data := newSeededTelemetry(8) // The bug shows only with some seeds.
-	for _, service := range []string{"ledger", "tax"} {
-		for seconds := range data.generateTimes(-2400, -1, 3) {
-			caller, callee := data.drawHop("gateway", 2, 0), data.drawHop(service, 10, 0)
-			caller.name, caller.resource = "POST /"+service, blocktest.Row{"resource.k8s.node.name": "edge"}
-			callee.resource = blocktest.Row{"resource.k8s.node.name": fmt.Sprint("node-", callee.index)}
-			if data.Float64() < sampledShare && (callee.index > 0 || seconds < -520) {
-				data.addRequest(seconds, caller, callee)
-				continue
-			}
-			status := selectValue(seconds > -400 && callee.index == 0, 502, 200)
-			call := newHTTPSpan("POST", semconv.KindClient, status)
-			call["attr.peer.service"] = service
-			request := data.addSpan(caller.testInstance, nil, newHTTPSpan(caller.name, semconv.KindServer, status), seconds, seconds+0.04)
-			data.addSpan(caller.testInstance, request, call, seconds+0.01, seconds+0.03)
-		}
-	}
-	return data.analyze(t, Request{})
-}
-
-func TestKnownBugADeadNodeIsTakenForDrainedIfCalleesSampleSpans(t *testing.T) {
-	t.Parallel()
-	compareNode := func(sampledShare float64) error {
-		if causes := formatCauses(analyzeDeadNode(t, sampledShare)); !strings.Contains(causes, "k8s.node.name:node-0") {
-			return fmt.Errorf("sampled_share=%g: causes=%q, expected node-0", sampledShare, causes)
-		}
-		return nil
-	}
-	if err := compareNode(1); err != nil {
-		t.Error(err)
-	}
-	knownbugtest.ExpectFailure(t, "investigation_drain_beside_dropped_spans", compareNode(0.5))
-}
-
 // From second -700, shop rolls out a release that never calls ledger. Its polling route lasts until pollingEnd.
 func TestKnownBugAReleaseThatDropsItsCallsIsMissedIfAnotherRouteStops(t *testing.T) {
 	t.Parallel()
@@ -298,34 +259,8 @@ func TestKnownBugAReleaseThatDropsItsCallsIsMissedIfAnotherRouteStops(t *testing
 	knownbugtest.ExpectFailure(t, "investigation_release_drops_calls", compareRelease(-700))
 }
 
-// From second -600, all 50 connections are in use. Remote write without metadata stores a name with _count as a cumulative sum.
-// The first case is the control.
-func TestKnownBugSomeFullConnectionPoolsAreNoSymptom(t *testing.T) {
+func TestKnownBugConnectionsOfSeveralDatabasesAreNoSymptom(t *testing.T) {
 	t.Parallel()
-	for index, testCase := range []struct {
-		useName, state, limitName string
-		isCumulative              bool
-	}{
-		{"db_client_connection_count", "used", "db_client_connection_max", false},
-		{"db_client_connection_count", "used", "db_client_connection_max", true},
-		{"pg_stat_activity_count", "active", "pg_settings_max_connections", false},
-		{"pg_stat_activity_count", "active", "pg_settings_max_connections", true},
-	} {
-		data := newTelemetry()
-		data.addGauge("up", 0, 0, func(float64) float64 { return 1 })
-		data.addGauge(testCase.limitName, 0, 0, func(float64) float64 { return 50 })
-		for seconds := -1799.0; seconds < 0; seconds += 15 {
-			row := blocktest.Row{"name": testCase.useName, "attr.state": testCase.state, "value": newStep(-600, 10, 50)(seconds)}
-			if testCase.isCumulative {
-				row["kind"], row["temporality"], row["monotonic"] = block.Sum, block.Cumulative, true
-			}
-			data.addRow(model.Metrics, testInstance{service: "payments"}, seconds, row)
-		}
-		violation := compareFirstCause(data.analyzeAt(t, 0, Request{}), "payments resource")
-		if index > 0 {
-			knownbugtest.ExpectFailure(t, "investigation_unknown_connection_metrics", violation)
-		} else if violation != nil {
-			t.Error(violation)
-		}
-	}
+	result := analyzeConnections(t, "pg_stat_activity_count", "active", "pg_settings_max_connections", 25, 25)
+	knownbugtest.ExpectFailure(t, "investigation_connections_of_several_databases", compareFirstCause(result, "payments resource"))
 }

@@ -198,6 +198,12 @@ func TestUpgradeAddsTheLabelsOfQueuesAndPools(t *testing.T) {
 	checkUpgradeAddsSeries(t, "go_sql_in_use_connections", 1)
 }
 
+func TestUpgradeAddsTheMetricsOfProducts(t *testing.T) {
+	checkUpgradeAddsSeries(t, "nginx_ingress_controller_requests", 0)
+	checkUpgradeAddsSeries(t, "pg_stat_database_numbackends", 1)
+	checkUpgradeAddsSeries(t, "pg_settings_max_connections", 1)
+}
+
 // checkUpgradeAddsSeries fails unless the health metric of the gauge name with labelCount labels exists only from model.Version060.
 func checkUpgradeAddsSeries(t *testing.T, name string, labelCount int) {
 	t.Helper()

@@ -53,7 +53,7 @@ func CanBeDecline(value any) bool {
 
 // SelectsHandler reports whether the attribute key tells which code or which peer has decided an outcome.
 func SelectsHandler(key string) bool {
-	role := getLabelRole(key)
+	role := Metric{}.getLabelRole(key)
 	return role == labelPeer || role == labelAddress || ClassifyKey(key) == KeyFlag
 }
 

@@ -9,11 +9,13 @@ import (
 type labelRole uint8
 
 const (
-	labelOther    labelRole = iota
-	labelStatus             // An HTTP status, the name of a gRPC code, or a word such as "failed".
-	labelGRPCCode           // The name or number of a gRPC code.
-	labelError              // The type of an error, if there was one.
-	labelSuccess            // A boolean.
+	labelOther        labelRole = iota
+	labelStatus                 // An HTTP status, the name of a gRPC code, or a word such as "failed".
+	labelStatusClass            // The first digit of an HTTP status.
+	labelResponseCode           // An HTTP status, or 0 without a response.
+	labelGRPCCode               // The name or number of a gRPC code.
+	labelError                  // The type of an error, if there was one.
+	labelSuccess                // A boolean.
 	labelPeer
 	labelAddress // A peer only on a client's metric.
 	labelSpanKind
@@ -52,7 +54,10 @@ var labelRoles = func() map[string]labelRole {
 	return indexNames(lists)
 }()
 
-func getLabelRole(key string) labelRole {
+func (m Metric) getLabelRole(key string) labelRole {
+	if role, isReplaced := productLabelRoles[m.product][key]; isReplaced {
+		return role
+	}
 	role := labelRoles[key]
 	if role == labelOther {
 		switch key[strings.LastIndexAny(key, "._")+1:] {
@@ -70,17 +75,17 @@ func IsQueueLabel(key string) bool { return labelRoles[key] == labelQueue }
 // other labels can be added up.
 func (m Metric) KeepsLabel(key string) bool {
 	if m.Class == ClassUnknown && m.Instrument == Counter && m.Statistic != StatisticSum && m.Scale == 0 {
-		role := getLabelRole(key)
+		role := m.getLabelRole(key)
 		return labelStatus <= role && role <= labelSuccess
 	}
 	if !m.IsHealth() {
 		return false
 	}
-	switch role := getLabelRole(key); role {
+	switch role := m.getLabelRole(key); role {
 	case labelQueue:
-		return m.Class == ClassLag && !m.HasLabelsOf050
+		return m.Class == ClassLag && !m.hasRulesOf050
 	case labelLaterPool:
-		return m.Class == ClassResource && m.Pool != "" && !m.HasLabelsOf050
+		return m.Class == ClassResource && m.Pool != "" && !m.hasRulesOf050
 	default:
 		return role != labelOther && (role >= labelState) == (m.Class == ClassResource)
 	}
@@ -106,10 +111,16 @@ var (
 
 // AddLabel refines s by one label, and reports whether that label states the outcome of requests.
 func (s *Series) AddLabel(key, value string) (isOutcome bool) {
-	outcome, role := OutcomeOK, getLabelRole(key)
+	outcome, role := OutcomeOK, s.getLabelRole(key)
 	switch role {
 	case labelStatus:
 		outcome = parseStatusLabel(value)
+	case labelStatusClass:
+		outcome = parseStatusLabel(value + "xx")
+	case labelResponseCode:
+		if outcome = parseStatusLabel(value); value == "0" {
+			outcome = OutcomeFailed
+		}
 	case labelGRPCCode:
 		outcome = GetOutcome(StatusUnset, 0, ParseGRPCCode([]byte(value)))
 	case labelError:

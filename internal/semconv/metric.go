@@ -60,11 +60,8 @@ const (
 type Metric struct {
 	Instrument Instrument
 	Class      Class
-	ClassIn050 Class // The Class by the rules of release 0.5.0, which its rollups follow.
-	// HasLabelsOf050 makes KeepsLabel follow the rules of release 0.5.0.
-	HasLabelsOf050 bool
-	Statistic      Statistic
-	Quantile       float64 // Of a gauge that holds one, and otherwise 0.
+	Statistic  Statistic
+	Quantile   float64 // Of a gauge that holds one, and otherwise 0.
 	// Scale converts a value to seconds, bytes or a fraction. It is 0 if neither the unit nor the name states a unit.
 	Scale     float64
 	IsTime    bool // The value is a duration.
@@ -79,6 +76,9 @@ type Metric struct {
 	Resource ResourceKind
 	Measure  Measure
 	Pool     string // A usage and its limit have the same Resource and Pool.
+
+	product       product
+	hasRulesOf050 bool
 }
 
 // IsIgnored reports whether the metric says nothing about the health of a service.
@@ -97,13 +97,22 @@ func (m Metric) IsHealth() bool {
 // DescribeMetric returns the meaning of a metric. Known names take precedence, then the instrument and the unit, and
 // then the words of the name. It allocates, so callers cache its result.
 func DescribeMetric(name, unit string, instrument Instrument) Metric {
-	metric, nameWords := Metric{Instrument: instrument}, parseName(name)
+	return describeMetric(name, unit, instrument, false)
+}
+
+// DescribeMetricIn050 is DescribeMetric by the rules of release 0.5.0, which its rollups follow.
+func DescribeMetricIn050(name, unit string, instrument Instrument) Metric {
+	return describeMetric(name, unit, instrument, true)
+}
+
+func describeMetric(name, unit string, instrument Instrument, hasRulesOf050 bool) Metric {
+	metric, nameWords := Metric{Instrument: instrument, hasRulesOf050: hasRulesOf050}, parseName(name)
 	if match := percentilePattern.FindStringSubmatch(string(nameWords)); match != nil {
 		metric.Quantile, _ = strconv.ParseFloat("0."+match[1], 64)
 		nameWords = parseName(strings.Replace(string(nameWords), match[0], "_", 1))
 	}
-	if isIgnored(nameWords, instrument) {
-		metric.Class, metric.ClassIn050 = ClassIgnored, ClassIgnored
+	if isIgnored(nameWords, instrument) && (hasRulesOf050 || products[nameWords.String()] == productOther) {
+		metric.Class = ClassIgnored
 		return metric
 	}
 	if instrument == Counter && strings.HasSuffix(name, "_sum") {
@@ -112,6 +121,9 @@ func DescribeMetric(name, unit string, instrument Instrument) Metric {
 		metric.Statistic, nameWords = StatisticCount, nameWords.trimSuffix("count")
 	}
 	nameWords = nameWords.trimSuffix("total")
+	if !hasRulesOf050 {
+		metric.product = products[nameWords.String()]
+	}
 	metric.readUnit(nameWords, unit)
 	metric.IsHost = nameWords.hasPrefix("node", "system", "host", "k8s_node", "kube_node", "windows", "jvm_system")
 	metric.IsClient = nameWords.has("client", "upstream", "outbound", "outgoing", "dependency", "dns")
@@ -127,8 +139,9 @@ func DescribeMetric(name, unit string, instrument Instrument) Metric {
 	} else if metric.Class == ClassLatency && nameWords.has("max", "maximum") {
 		metric.Class = ClassUnknown // One request decides it.
 	}
-	metric.ClassIn050 = metric.Class
-	metric.classifyNamedRate(nameWords)
+	if !hasRulesOf050 {
+		metric.classifyNamedRate(nameWords)
+	}
 	if metric.Class == ClassThroughput && instrument == Gauge && nameWords.has("sum", "count") {
 		metric.Statistic = StatisticCount
 	}

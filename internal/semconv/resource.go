@@ -70,11 +70,10 @@ var knownResources = indexNames(map[resourceMeaning]string{
 	{ResourceDisk, MeasureLimit}:        "node_filesystem_size_bytes",
 	{ResourceDisk, MeasureOther}:        "node_filesystem_free_bytes",
 	{ResourceDescriptors, MeasureUsage}: "node_filefd_allocated",
-	{ResourceConnections, MeasureUsage}: "redis_connected_clients mysql_global_status_threads_connected",
-	{ResourceConnections, MeasureLimit}: "redis_config_maxclients mysql_global_variables_max_connections",
-	{
-		ResourceConnections, MeasureOther,
-	}: "go_sql_open_connections pg_stat_database_numbackends pg_stat_activity pg_stat_activity_count",
+	{ResourceConnections, MeasureUsage}: `redis_connected_clients mysql_global_status_threads_connected
+		pg_stat_database_numbackends pg_stat_activity_count`,
+	{ResourceConnections, MeasureLimit}: "redis_config_maxclients mysql_global_variables_max_connections pg_settings_max_connections",
+	{ResourceConnections, MeasureOther}: "go_sql_open_connections pg_stat_activity",
 })
 
 var (
@@ -113,6 +112,8 @@ func (m *Metric) classifyResource(name words, unit string) bool {
 		return !slices.Contains(neutralWords, word) && !slices.Contains(ownWords, word)
 	})
 	switch {
+	case m.hasRulesOf050 && products[name.String()] == productPostgreSQL:
+		m.Measure = MeasureOther
 	case isKnown, m.Resource == ResourceNetwork, m.Resource == ResourceGarbageCollection, m.Resource == ResourceLocks:
 	case name.has(saturationWords...) && !name.has(limitWords...) && !name.has("cfs_periods"):
 		m.Measure = MeasureSaturation

@@ -1,6 +1,6 @@
 # Failures in some counters of proxies give `no_anomaly`
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester (`investigation_unknown_outcome_metrics`). 0.5.0 has it too.
 
@@ -9,9 +9,9 @@ Beside `up`, the verdict was `no_anomaly`. So it was for `istio_requests_total{r
 
 **Cause.** Without metadata, the first two are gauges, because their names lack `_total`. The labels of the first and the third have no role. Istio's 0 is no HTTP status, and counts as a success. A service is `inconclusive` only if none of its metrics has a known meaning.
 
-**Fix.** None was built. It takes these names and labels in `internal/semconv`, and a new classification in the rollups, which must start with a cluster version. Making every service with an unknown metric `inconclusive`
-would apply to nearly all that Prometheus scrapes.
+**Fix.** `internal/semconv/products.go` has the instruments and labels of these metrics, by name. A general rule would be wrong: `classification` is also on Linkerd's closed connections, and a `response_code` of 0 is a success elsewhere.
+Before cluster version 6, the rollups follow `DescribeMetricIn050`. Stored rows keep their types.
 
-**Cost.** None.
+**Cost.** After `finalize-upgrade`, the rollups of the services with these metrics are rebuilt at their first read. The failures of a proxy name its service, not the backend. Products outside the table remain unknown.
 
-**Test.** `TestKnownBugOutcomesOfProxiesAreNoSymptom` has the expected failure.
+**Test.** `TestOutcomesOfProxiesAreSymptoms`, whose cases were expected failures or failed under the earlier rules, and `TestUpgradeAddsTheMetricsOfProducts`. The tester's cases pass on real processes.

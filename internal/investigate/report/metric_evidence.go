@@ -273,7 +273,7 @@ func (m MetricQuery) getOutcome(row *query.Row) semconv.Outcome {
 			return semconv.OutcomeRejected
 		}
 	}
-	var series semconv.Series
+	series := semconv.NewOutcomeSeries(m.Symptom.Name)
 	for index, key := range m.Symptom.OutcomeKeys {
 		if value := row.Group[streamGroupCount+index]; value != nil {
 			series.AddLabel(key, fmt.Sprint(value))

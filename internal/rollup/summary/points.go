@@ -28,7 +28,7 @@ type metricDescription struct {
 	kind       pointKind
 	key        []byte // Without labels.
 	descriptor []byte
-	earlier    *metricDescription // That for WithSentPoints, or nil if it is the same.
+	earlier    *metricDescription // That for WithSentPoints.
 }
 
 var metricDescriptions = block.NewParseCache(16<<20, describeMetric)
@@ -47,27 +47,31 @@ func describeMetric(encodedDescriptor []byte) *metricDescription {
 	default:
 		instrument, kind = semconv.Gauge, gaugePoint
 	}
-	metric := semconv.DescribeMetric(string(descriptor.Name), string(descriptor.Unit), instrument)
-	if metric.Class == semconv.ClassRestarts && kind == gaugePoint {
-		metric.Instrument, kind = semconv.Counter, cumulativePoint
+	name, unit := string(descriptor.Name), string(descriptor.Unit)
+	describe := func(metric semconv.Metric, kind pointKind) *metricDescription {
+		if metric.Class == semconv.ClassRestarts && kind == gaugePoint {
+			metric.Instrument, kind = semconv.Counter, cumulativePoint
+		}
+		key := appendMetricKey(nil, &metric, descriptor.Name, descriptor.Unit)
+		return &metricDescription{Metric: metric, kind: kind, key: key, descriptor: encodedDescriptor}
 	}
-	var earlier *metricDescription
-	if former := metric; metric.ClassIn050 != metric.Class || metric.Class == semconv.ClassLag || metric.Pool != "" {
-		former.Class, former.HasLabelsOf050 = metric.ClassIn050, true
-		earlier = &metricDescription{
-			former, kind, appendMetricKey(nil, &former, descriptor.Name, descriptor.Unit), encodedDescriptor, nil,
+	earlier := describe(semconv.DescribeMetricIn050(name, unit, instrument), kind)
+	if known, isKnown := semconv.FindKnownInstrument(descriptor.Name); isKnown && instrument != semconv.Distribution && kind != deltaPoint {
+		if instrument, kind = known, cumulativePoint; known == semconv.Gauge {
+			kind = gaugePoint
 		}
 	}
-	key := appendMetricKey(nil, &metric, descriptor.Name, descriptor.Unit)
-	return &metricDescription{metric, kind, key, encodedDescriptor, earlier}
+	description := describe(semconv.DescribeMetric(name, unit, instrument), kind)
+	description.earlier = earlier
+	return description
 }
 
-// IsReclassified reports whether WithSentPoints changes the class or the health labels of an encoded series.
+// IsReclassified reports whether WithSentPoints changes the instrument, the class or the health labels of an encoded series.
 func IsReclassified(series []byte) bool {
 	descriptor, attributes := block.SplitSeries(series)
 	metric := metricDescriptions.Get(descriptor)
-	if metric.earlier == nil || metric.earlier.Class != metric.Class {
-		return metric.earlier != nil
+	if earlier := metric.earlier; earlier.kind != metric.kind || earlier.Class != metric.Class || earlier.IsHealth() != metric.IsHealth() {
+		return true
 	}
 	for message := wire.NewMessage(attributes); message.Next(); {
 		if message.Tag != block.SeriesAttributeField<<3|wire.Delimited {
@@ -211,7 +215,7 @@ func (b *builder) parseSeries(data []byte) seriesDescription {
 		b.lastMetric = metricDescriptions.Get(descriptor)
 	}
 	metric := b.lastMetric
-	if b.tables&WithSentPoints != 0 && metric.earlier != nil {
+	if b.tables&WithSentPoints != 0 {
 		metric = metric.earlier
 	}
 	// Only a counter of unknown meaning can belong to HealthMetrics because of a label.

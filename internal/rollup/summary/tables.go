@@ -31,7 +31,7 @@ const (
 )
 
 // WithSentPoints, in the tables of Build, selects the rules of release 0.5.0: every row of metrics is a point, each
-// order of the attributes of a resource or scope is another process, and semconv.Metric.ClassIn050 applies. It is no table.
+// order of the attributes of a resource or scope is another process, and semconv.DescribeMetricIn050 applies. It is no table.
 const WithSentPoints Tables = 1 << 14
 
 // All yields each table of the set, in ascending order.
