@@ -415,3 +415,25 @@ func TestAFullPodIsFoundIfItsUseEqualsThatBeforeAFirstLimit(t *testing.T) {
 		}
 	}
 }
+
+// At second -1200, 6 pods with a limit replace those without. The kubelets report on them, and 3 have had an old pod.
+func TestThePodsThatANodeHadAreNoBaselineOfItsNewOnes(t *testing.T) {
+	t.Parallel()
+	for firstFullPod, expected := range map[int]string{6: "payments resource map[]", 11: "payments host map[host.name:payments-8]"} {
+		data := newTelemetry()
+		for pod := range 12 {
+			start, end, node := -3600.0, -1200+20*float64(pod%6), testInstance{service: "payments", index: pod}
+			if pod >= 6 {
+				start, end, node.index = end-15, 0, pod-3
+			}
+			for seconds := start + 7; seconds < end; seconds += 30 {
+				use := selectValue(pod < 6, 7e8, selectValue(pod >= firstFullPod && seconds > -200, 4.92e8, 2.6e8))
+				podName := fmt.Sprint("payments-pod-", pod)
+				if data.addRow(model.Metrics, node, seconds, blocktest.Row{"name": containerUseName, "attr.pod": podName, "value": use}); pod >= 6 {
+					data.addRow(model.Metrics, node, seconds, blocktest.Row{"name": containerLimitName, "attr.pod": podName, "value": 5e8})
+				}
+			}
+		}
+		checkCauses(t, data.analyzeAt(t, 0, Request{}), expected)
+	}
+}

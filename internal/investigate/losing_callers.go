@@ -72,12 +72,13 @@ func measureSpanRate(timeline *changepoint.Timeline, cells []summary.SpanCell, i
 }
 
 // measureRemainingDemand returns the share of the requests in rollups that remain during loss, at most 1. It is the least
-// share of all requests, and of each operation that is frequent enough to have made half of the lost calls. The requests of
-// new operations remain, because a release can rename one.
+// share of all requests, and of each operation that is frequent enough to have made half of the lost calls. One that has
+// stopped can have been renamed by a release, so the requests of new operations count as its own.
 func measureRemainingDemand(timeline *changepoint.Timeline, rollups *summary.Summary, loss *detect.Symptom) float64 {
 	var total callRates
-	var frequent []callRates
+	var frequent, stopped []callRates
 	var newRate float64
+	lastCells := changepoint.Interval{First: (loss.Cells.First + 3*loss.Cells.End) / 4, End: loss.Cells.End}
 	for _, operation := range rollups.Operations {
 		if operation.Role != semconv.RoleEntry || semconv.IsProbe(operation.Name) {
 			continue
@@ -86,8 +87,13 @@ func measureRemainingDemand(timeline *changepoint.Timeline, rollups *summary.Sum
 		if summary.SumSpanCells(operation.Cells[:(loss.BaselineCells.First+loss.BaselineCells.End+1)/2]).Count == 0 {
 			newRate += current
 		}
-		if total.baseline, total.current = total.baseline+baseline, total.current+current; 2*baseline > loss.Baseline-loss.Current {
-			frequent = append(frequent, callRates{baseline: baseline, current: current})
+		total.baseline, total.current = total.baseline+baseline, total.current+current
+		switch rates := (callRates{baseline: baseline, current: current}); {
+		case 2*baseline <= loss.Baseline-loss.Current:
+		case measureSpanRate(timeline, operation.Cells, lastCells) == 0:
+			stopped = append(stopped, rates)
+		default:
+			frequent = append(frequent, rates)
 		}
 	}
 	share := 1.0
@@ -95,6 +101,9 @@ func measureRemainingDemand(timeline *changepoint.Timeline, rollups *summary.Sum
 		share = min(share, total.current/total.baseline)
 	}
 	for _, rates := range frequent {
+		share = min(share, rates.current/rates.baseline)
+	}
+	for _, rates := range stopped {
 		share = min(share, (rates.current+newRate)/rates.baseline)
 	}
 	return share

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -66,6 +67,21 @@ func (l *instanceLevels) getHost() string {
 	return string(resource.GetIdentity().Host)
 }
 
+// removeReplacedPods removes the baseline rows of the pods that have ended, from an instance that reports on others now, as a kubelet does.
+// In the group of each row, podFieldCount values name the pod, and laterFieldCount follow them.
+func (l *instanceLevels) removeReplacedPods(podFieldCount, laterFieldCount int) {
+	getPod := func(row query.Row) string {
+		return fmt.Sprintf("%q", row.Group[len(row.Group)-laterFieldCount-podFieldCount:][:podFieldCount])
+	}
+	currentPods := map[string]bool{}
+	for _, row := range l.rows[1] {
+		currentPods[getPod(row)] = true
+	}
+	if len(currentPods) > 0 {
+		l.rows[0] = slices.DeleteFunc(l.rows[0], func(row query.Row) bool { return !currentPods[getPod(row)] })
+	}
+}
+
 // readInstanceLevels returns the instances that have points of symptom, or of its lowered limit, in a fixed order.
 func (a *contrastStage) readInstanceLevels(ctx context.Context, symptom *detect.Symptom) ([]*instanceLevels, error) {
 	isFallenUse := symptom.LoweredLimit == nil && symptom.HasFallenToLimit()
@@ -75,11 +91,15 @@ func (a *contrastStage) readInstanceLevels(ctx context.Context, symptom *detect.
 		fields = append(fields, "resource."+key)
 	}
 	fields = append(fields, "version")
+	var podFields []string
+	if symptom.Kind == detect.Saturation {
+		podFields = slices.DeleteFunc(slices.Clone(metrics.PodFields), func(field string) bool { return slices.Contains(fields, field) })
+	}
 	queries := report.PlanMetricQueries(a.scope, symptom)
 	var requests [len(queries)]query.Request
 	for window := range queries {
 		if !queries[window].Times.IsEmpty() {
-			requests[window] = queries[window].BuildInstanceRequest(fields...)
+			requests[window] = queries[window].BuildInstanceRequest(slices.Concat(podFields, fields)...)
 			requests[window].Limit = query.MaxLimit
 		}
 	}
@@ -96,6 +116,7 @@ func (a *contrastStage) readInstanceLevels(ctx context.Context, symptom *detect.
 	var instances []*instanceLevels
 	for _, key := range slices.Sorted(maps.Keys(rowsByInstance)) {
 		instance := &instanceLevels{rows: rowsByInstance[key], levels: [2]float64{symptom.Baseline, symptom.Baseline}}
+		instance.removeReplacedPods(len(podFields), len(fields))
 		for window, rows := range instance.rows {
 			if level, weight := queries[window].ComputeLevel(rows); len(rows) > 0 && !math.IsNaN(level) {
 				group := rows[0].Group

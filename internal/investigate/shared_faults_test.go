@@ -207,3 +207,35 @@ func TestANodeIsBlamedOnlyIfItsRequestsEndWithTheOnset(t *testing.T) {
 		})
 	}
 }
+
+// analyzeDeadNode stops node-0 at second -400, and loses its last 120 s of spans. The callees keep sampledShare of their spans.
+func analyzeDeadNode(t *testing.T, sampledShare float64) *report.Result {
+	t.Helper()
+	data := newSeededTelemetry(8) // With this seed, the sampled spans are nearer to those of a drain.
+	for _, service := range []string{"ledger", "tax"} {
+		for seconds := range data.generateTimes(-2400, -1, 3) {
+			caller, callee := data.drawHop("gateway", 2, 0), data.drawHop(service, 10, 0)
+			caller.name, caller.resource = "POST /"+service, blocktest.Row{"resource.k8s.node.name": "edge"}
+			callee.resource = blocktest.Row{"resource.k8s.node.name": fmt.Sprint("node-", callee.index)}
+			if data.Float64() < sampledShare && (callee.index > 0 || seconds < -520) {
+				data.addRequest(seconds, caller, callee)
+				continue
+			}
+			status := selectValue(seconds > -400 && callee.index == 0, 502, 200)
+			call := newHTTPSpan("POST", semconv.KindClient, status)
+			call["attr.peer.service"] = service
+			request := data.addSpan(caller.testInstance, nil, newHTTPSpan(caller.name, semconv.KindServer, status), seconds, seconds+0.04)
+			data.addSpan(caller.testInstance, request, call, seconds+0.01, seconds+0.03)
+		}
+	}
+	return data.analyze(t, Request{})
+}
+
+func TestADeadNodeIsBlamedIfCalleesSampleSpans(t *testing.T) {
+	t.Parallel()
+	for _, sampledShare := range []float64{1, 0.5} {
+		if causes := formatCauses(analyzeDeadNode(t, sampledShare)); !strings.Contains(causes, "k8s.node.name:node-0") {
+			t.Errorf("sampled_share=%g: causes=%q, expected node-0", sampledShare, causes)
+		}
+	}
+}

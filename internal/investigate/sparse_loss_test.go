@@ -127,3 +127,22 @@ func TestARolloutIsNotBlamedForAShiftBetweenItsRoutes(t *testing.T) {
 		t.Errorf("summary=%q, expected no release as a cause", result.Summary)
 	}
 }
+
+// The release adds a route while the demand for the one that calls ledger falls to a tenth.
+func TestARouteThatIsStillServedWasNotRenamed(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-2400, -1, 4) {
+		hops := []testHop{data.drawHop("gateway", 2, 0), data.drawHop("shop", 4, 0), data.drawHop("ledger", 2, 0)}
+		if seconds > -660+20*float64(hops[1].index) {
+			hops[1].version = "v2"
+		}
+		if seconds > -600 && data.IntN(10) > 0 {
+			hops[1].name, hops = "GET /offers", hops[:2]
+		}
+		data.addRequest(seconds, hops...)
+	}
+	if result := data.analyze(t, Request{}); strings.Contains(formatCauses(result), "release") {
+		t.Errorf("summary=%q, expected no release as a cause", result.Summary)
+	}
+}

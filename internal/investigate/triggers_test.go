@@ -114,13 +114,17 @@ func TestAnalyzeStatesThatTheLogsOfAToolAreLate(t *testing.T) {
 }
 
 // analyzeChangeBesideBadHost records a change of host just before payments-1, one of 4 hosts, begins to fail.
-func analyzeChangeBesideBadHost(t *testing.T, host string) *report.Result {
+// With statesNodes, the spans of payments-N state node-N.
+func analyzeChangeBesideBadHost(t *testing.T, host string, statesNodes bool) *report.Result {
 	t.Helper()
 	data := newTelemetry()
 	for seconds := range data.generateTimes(-1800, -1, 2) {
 		hop := data.drawHop("payments", 4, 0.002)
 		if seconds > -600 && hop.index == 1 && data.IntN(5) > 0 {
 			hop.status = 500
+		}
+		if statesNodes {
+			hop.resource = blocktest.Row{"resource.k8s.node.name": fmt.Sprint("node-", hop.index)}
 		}
 		data.addRequest(seconds, hop)
 	}
@@ -133,8 +137,8 @@ func analyzeChangeBesideBadHost(t *testing.T, host string) *report.Result {
 
 func TestAChangeThatIsRecordedForAHealthyHostIsNoTrigger(t *testing.T) {
 	t.Parallel()
-	for host, expectedTriggerCount := range map[string]int{"payments-1": 1, "payments-2": 0} {
-		if result := analyzeChangeBesideBadHost(t, host); len(result.Causes) != 1 || len(result.Causes[0].Triggers) != expectedTriggerCount {
+	for host, expectedTriggerCount := range map[string]int{"payments-1": 1, "payments-2": 0, "node-1": 1, "node-2": 0} {
+		if result := analyzeChangeBesideBadHost(t, host, strings.HasPrefix(host, "node")); len(result.Causes) != 1 || len(result.Causes[0].Triggers) != expectedTriggerCount {
 			t.Errorf("host=%s: summary=%q, expected one cause with trigger_count=%d", host, result.Summary, expectedTriggerCount)
 		}
 	}
@@ -143,7 +147,7 @@ func TestAChangeThatIsRecordedForAHealthyHostIsNoTrigger(t *testing.T) {
 func TestKnownBugAChangeOfAHostWithoutSpansIsATrigger(t *testing.T) {
 	t.Parallel()
 	var err error
-	if result := analyzeChangeBesideBadHost(t, "payments-9"); len(result.Causes) != 1 {
+	if result := analyzeChangeBesideBadHost(t, "payments-9", false); len(result.Causes) != 1 {
 		t.Fatalf("summary=%q, expected one cause", result.Summary)
 	} else if len(result.Causes[0].Triggers) > 0 {
 		err = fmt.Errorf("summary=%q, expected no trigger", result.Summary)

@@ -17,15 +17,12 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The deletion of idle queues is a cause](investigation-changed-set-of-queues.md)
 - [A drained host is blamed if the others drop spans](investigation-drain-beside-dropped-spans.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
-- [An uppercase word of a message is its level](investigation-level-word-in-message.md)
 - [Micrometer's memory pools share one limit](investigation-memory-pools-share-a-limit.md)
 - [A costlier customer and some declines are missed](investigation-misses-customers-and-declines.md)
 - [One stuck queue is missed beside many or bursty ones](investigation-one-of-several-queues.md)
 - [A partial loss that only metrics show](investigation-partial-loss-in-metrics.md)
 - [A release that stops calling a service is missed](investigation-release-drops-calls.md)
 - [Exhausted connections in some metrics give `no_anomaly`](investigation-unknown-connection-metrics.md)
-- [The error logs of Pino and Serilog have no level](investigation-unknown-level-fields.md)
-- [Failures in some counters of proxies give `no_anomaly`](investigation-unknown-outcome-metrics.md)
 - [More requests for investigations gave fewer answers](investigations-collapse-under-overload.md)
 - [`irate` spikes when a process replaces another within one export interval](irate-spikes-at-short-overlap.md)
 - [A large Loki push loses the link of a 16-digit trace ID](large-loki-push-loses-trace-link.md)
@@ -75,6 +72,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The change of a host without spans is the trigger of another host's fault](investigation-change-of-host-without-spans.md)
 - [A finished rollout was the cause](investigation-draining-instances.md)
 - [Causes that the data cannot distinguish](investigation-indistinguishable-causes.md)
+- [An uppercase word of a message is its level](investigation-level-word-in-message.md)
 - [Wrong answers of investigations that remain](investigation-open-findings.md)
 - [A gauge such as `max_rps` is taken for the requests](investigation-qualified-rate-gauge.md)
 - [Recorded faults with a wrong first cause](investigation-recorded-misses.md)
@@ -392,6 +390,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A canary was missed above 64 services](investigation-missed-canary-large-fleet.md)
 - [The fall of a named counter was missed, or its release ruled out](investigation-named-counter.md)
 - [A gauge that is named as a rate overrode a counter and spans](investigation-named-rate-overrides-counter.md)
+- [A release that added a route was blamed for the lower demand of another](investigation-new-route-blames-release.md)
 - [`no_anomaly` while every request failed](investigation-no-anomaly-is-the-default.md)
 - [A backlog was its own baseline, and a late consumer was unavailable](investigation-old-backlog.md)
 - [One restart, 42 minutes ago, was a cause](investigation-old-single-restart.md)
@@ -419,6 +418,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A misdated onset blamed or cleared a release](investigation-release-onset-misdated.md)
 - [A release that dropped its calls was missed if it renamed its route](investigation-release-renames-route.md)
 - [A bad release was ruled out if its counters had a point every minute](investigation-release-with-minute-counters.md)
+- [Nodes without an old pod were blamed when all pods were full](investigation-replaced-pods-of-a-node.md)
 - [Reports expired by the retention of `tenants.default`](investigation-report-expires-early.md)
 - [Report search and baseline charts](investigation-report-search-and-charts.md)
 - [Different causes under one snapshot after spans were resent](investigation-resent-span-order.md)
@@ -444,6 +444,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Queues and pools were compared as their sum](investigation-sum-of-queues-and-pools.md)
 - [Harm that a tail sampler kept was removed as an artifact](investigation-tail-sampling-hides-harm.md)
 - [Wrong answers with 4,000 thin services](investigation-thin-services.md)
+- [The error logs of Pino and Serilog have no level](investigation-unknown-level-fields.md)
+- [Failures in some counters of proxies give `no_anomaly`](investigation-unknown-outcome-metrics.md)
 - [A return to the usual level was harm](investigation-usual-levels.md)
 - [The version of one signal was compared with that of another](investigation-version-differs-by-signal.md)
 - [Windows beyond the data](investigation-window-beyond-data.md)

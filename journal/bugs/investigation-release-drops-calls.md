@@ -14,7 +14,8 @@ loss downstream confirms a silence [if the callers have stopped their calls](inv
 
 **Open.** Two give `no_anomaly`: no series of a callee has a clear loss. Only a test of each caller's calls per request would show them, and a new cache gives
 that data too. An independent model tester found that the callee is named if another frequent route of the caller stops during the rollout: the
-loss of that route counts as lost demand.
+loss of that route counts as lost demand. So does that of a route whose requests the release moves to an existing one. Crediting the rise of existing routes
+was tried and undone, because it blamed a harmless release for a shift of the demand.
 
 **Test.** `TestAReleaseThatStopsItsCallsIsBlamed`. `TestKnownBugsOfGeneratedCases` and `TestKnownBugAReleaseThatDropsItsCallsIsMissedIfAnotherRouteStops` have the expected failures.
 

@@ -30,7 +30,8 @@ type Contrast struct {
 	Deviance float64
 	// VersionCounts has the records of each version of Service.
 	VersionCounts map[string]Counts
-	HostCounts    map[string]Counts // The same for its hosts.
+	HostCounts    map[string]Counts   // The same for its hosts.
+	HostsByNode   map[string][]string // The keys of HostCounts, by the node that their records state.
 	Service       string
 	// Onset, if not empty, is the range in which the first bad records date the fault.
 	Onset model.TimeRange
@@ -64,7 +65,7 @@ const minMedianCount = 8
 
 // ContrastSpans compares the attributes of bad and good spans, within the current window and against the baseline.
 func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
-	contrast := Contrast{VersionCounts: map[string]Counts{}, HostCounts: map[string]Counts{}}
+	contrast := Contrast{VersionCounts: map[string]Counts{}, HostCounts: map[string]Counts{}, HostsByNode: map[string][]string{}}
 	windows := [...][]localize.LabeledSpan{baseline, current}
 	table := Table{Values: map[Key]map[any]Counts{}}
 	countsByOrigin := countSpans(windows, (*callgraph.Span).GetOrigin)
@@ -73,6 +74,9 @@ func ContrastSpans(baseline, current []localize.LabeledSpan) Contrast {
 		contrast.Service = origin.Service
 		contrast.VersionCounts[origin.Version] = contrast.VersionCounts[origin.Version].add(counts, 1)
 		contrast.HostCounts[origin.Host] = contrast.HostCounts[origin.Host].add(counts, 1)
+		if node, isStated := findResourceValue(origin, semconv.NodeName).(string); isStated {
+			contrast.HostsByNode[node] = sortUnique(append(contrast.HostsByNode[node], origin.Host))
+		}
 	}
 	contrast.SwitchedFlags = listSwitchedFlags(baseline, current)
 	contrast.HasLostTargets = hasLostTargets(baseline, current)

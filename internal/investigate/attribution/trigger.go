@@ -35,6 +35,22 @@ func (d *Diagnosis) GetTrigger() *Trigger {
 	return d.Triggers[0]
 }
 
+// ResolveNodes returns the sorted hosts that names stand for, each of which can be a host or a node.
+func (c *Contrast) ResolveNodes(names []string) (hosts []string) {
+	for _, name := range names {
+		hosts = append(hosts, c.HostsByNode[name]...)
+		if _, isHost := c.HostCounts[name]; isHost || len(c.HostsByNode[name]) == 0 {
+			hosts = append(hosts, name)
+		}
+	}
+	return sortUnique(hosts)
+}
+
+func sortUnique(names []string) []string {
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // DivideHosts returns the records of the sorted hosts, and those of all others.
 func (c *Contrast) DivideHosts(hosts []string) (selected, others Counts) {
 	for _, host := range slices.Sorted(maps.Keys(c.HostCounts)) {

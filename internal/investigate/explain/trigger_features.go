@@ -97,13 +97,14 @@ func measureIncidental(change *changes.Change) float64 {
 	}
 }
 
-// hasSparedItsHosts reports whether change was recorded for only some hosts, and those are clearly healthier than the others.
+// hasSparedItsHosts reports whether change was recorded for only some hosts or nodes, and those are clearly healthier than the others.
 // The hosts of a change that was merely logged can be fewer than it has reached.
 func (c *triggerChoice) hasSparedItsHosts(change *changes.Change) bool {
-	reached, others := c.contrast.DivideHosts(change.Hosts)
+	hosts := c.contrast.ResolveNodes(change.Hosts)
+	reached, others := c.contrast.DivideHosts(hosts)
 	return len(change.Recordings) > 0 && measureExcess(reached.Current, others.Current, others.Current.GetLevel()*3/4) == 1 &&
 		!slices.ContainsFunc(change.Recordings, func(recording changes.Recording) bool { return len(recording.Hosts) == 0 }) &&
-		!slices.ContainsFunc(change.Hosts, func(host string) bool { return c.contrast.HostCounts[host].Current.Weight == 0 })
+		!slices.ContainsFunc(hosts, func(host string) bool { return c.contrast.HostCounts[host].Current.Weight == 0 })
 }
 
 // compareHosts returns the parameters.Control of a change that has reached only hosts.

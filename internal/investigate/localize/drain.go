@@ -1,6 +1,7 @@
 package localize
 
 import (
+	"math"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
@@ -43,9 +44,9 @@ func (r *TraceRequest) ListAnsweredCalls(sample *callgraph.Sample) map[string]An
 	return callsByCallee
 }
 
-// HasLostSpans reports whether an instance with requestCount requests in active went on answering calls afterwards, while its
+// HasLostSpans reports whether an instance with requestCount requests in active can have answered calls afterwards, while its
 // service had totalRate requests per nanosecond. Its share of the calls then lacks a handler, whereas other instances take
-// over from a drained one. The nearer hypothesis counts.
+// over from a drained one. If calls lack a handler, a drain must be the nearer hypothesis, and the loss must be refuted.
 func (c AnsweredCalls) HasLostSpans(requestCount float64, active model.TimeRange, totalRate float64) bool {
 	countTimes := func(times []int64) (beforeCount, afterCount float64) {
 		for _, endNanos := range times {
@@ -59,5 +60,11 @@ func (c AnsweredCalls) HasLostSpans(requestCount float64, active model.TimeRange
 	unhandledBefore, unhandledAfter := countTimes(c.Unhandled)
 	usualShare := (handledBefore + 1) / (handledBefore + unhandledBefore + 1) // It is below 1 if the callee samples its spans.
 	requestShare := min(requestCount/(totalRate*float64(max(active.End-active.Start, 1))), 1)
-	return handledAfter < (handledAfter+unhandledAfter)*usualShare*(1-requestShare/2)
+	if unhandledAfter == 0 {
+		return false
+	}
+	const minZ = 2.33 // Chance refutes one loss in 100.
+	afterCount, shareAfterLoss := handledAfter+unhandledAfter, float64(usualShare*(1-requestShare))
+	variance := shareAfterLoss*(1-shareAfterLoss)/afterCount + shareAfterLoss*(1-usualShare)/(handledBefore+unhandledBefore+1)
+	return handledAfter/afterCount-shareAfterLoss < max(usualShare*requestShare/2, minZ*math.Sqrt(variance))
 }
