@@ -57,7 +57,6 @@ Leads that nobody has reproduced or listed:
 - After `rollups/` was deleted, reads took 55 to over 70 s on saturated cores. After a double loss, a snapshot of 70 s got 503.
 - A recreated rule file stalls during a bucket outage.
 - A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
-- On starved CPUs, one spread snapshot lacked 13 s of batches without `X-Snapshot-Delay-Seconds`.
 
 ## Reproductions
 

@@ -64,6 +64,19 @@ func (e *Epoch) getAge(newest *Epoch) time.Duration {
 	return max(newest.LeaseTime-e.LeaseTime, time.Duration(newest.SealedAt-e.SealedAt))
 }
 
+// maxSealAge leaves the rest of the freshness bound of 10 s to the reports of the shards. It exceeds
+// model.MaxClockOffset by more than the interval of the seals.
+const maxSealAge = 8 * time.Second
+
+// getDelay returns the Snapshot.Delay of e for a request at requestTime, which can be zero. After an outage of the
+// catalog, a request can precede the first seal, so that newest is old too.
+func (e *Epoch) getDelay(newest *Epoch, requestTime int64) time.Duration {
+	if sealAge := time.Duration(requestTime - newest.SealedAt); requestTime != 0 && sealAge > maxSealAge {
+		return e.getAge(newest) + sealAge
+	}
+	return e.getAge(newest)
+}
+
 // DescribeDelay returns a sentence for users if s lacks more than the freshness bound permits, and otherwise "".
 func (s Snapshot) DescribeDelay() string {
 	const maxDelay = 10 * time.Second

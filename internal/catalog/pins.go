@@ -83,9 +83,13 @@ func (c *contents) pinEpoch(command *PinCommand) (pinCount int, err error) {
 			"tenant=%q holds %d snapshots, and max_snapshots=%d; release one or wait for an expiry",
 			command.Tenant, heldCount, command.MaxPins)
 	}
+	var requestTime int64
+	if c.ClusterVersion >= model.Version060 {
+		requestTime = command.WallTime
+	}
 	c.addPins(command.Tenant, pinGroup{Epoch: epoch.Number, Lease: command.Lease}, pinBatch{
 		Index: c.Index, ExpiresAt: command.WallTime + int64(command.Lease), Live: 1<<pinCount - 1,
-		Delay: epoch.getAge(c.getNewestEpoch()),
+		Delay: epoch.getDelay(c.getNewestEpoch(), requestTime),
 	})
 	if pins := c.pins[command.Tenant]; len(command.Creators) > 0 {
 		if pins.Creators == nil {

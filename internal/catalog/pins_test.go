@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -87,7 +88,7 @@ func TestPinRetainsOnlyTheExpiredPartsOfItsTenant(t *testing.T) {
 		f := newFixture(t)
 		f.mustApply(f.buildMerge(f.flushPart()))
 		f.seal(time.Second)
-		unpinnedSnapshot, _ := f.state.GetNewestSnapshot(testTenant)
+		unpinnedSnapshot, _ := f.state.GetNewestSnapshot(testTenant, 0)
 		f.mustApply(Command{Pin: &PinCommand{Tenant: tenant, Lease: time.Hour, MaxPins: 1}})
 		id := f.state.ListParts((*Part).IsLive)[0].ID
 		f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{id}}})
@@ -133,12 +134,28 @@ func TestUnpinnedSnapshotIDKeepsTheDelayOfAHeldEpoch(t *testing.T) {
 		LacksReports: true, SpreadTenants: []string{testTenant},
 	}}
 	f.mustApply(seal)
-	newest, err := f.state.GetNewestSnapshot(testTenant)
+	newest, err := f.state.GetNewestSnapshot(testTenant, 0)
 	if err != nil || newest.Delay != expectedDelay {
 		t.Fatalf("GetNewestSnapshot: delay=%s error=%v, expected delay=%s", newest.Delay, err, expectedDelay)
 	}
 	f.mustApply(seal)
 	if resolved, err := f.state.GetSnapshot(testTenant, f.parseID(newest.ID)); err != nil || resolved != newest {
 		t.Errorf("GetSnapshot: snapshot=%+v error=%v, expected %+v", resolved, err, newest)
+	}
+}
+
+func TestSnapshotBeforeTheFirstSealAfterAnOutageHasItsDelay(t *testing.T) {
+	for sealAge, expectedDelay := range map[time.Duration]time.Duration{
+		-time.Minute: 0, time.Second + model.MaxClockOffset: 0, 13 * time.Second: 13 * time.Second,
+	} {
+		f := newFixture(t)
+		requestTime := f.state.GetNewestEpoch().SealedAt + int64(sealAge)
+		result := f.mustApply(Command{Pin: &PinCommand{Tenant: testTenant, WallTime: requestTime, Lease: time.Hour, MaxPins: 1}})
+		pinned, pinError := f.state.GetSnapshot(testTenant, SnapshotReference{CatalogIndex: result.Index})
+		unpinned, err := f.state.GetNewestSnapshot(testTenant, requestTime)
+		if err = cmp.Or(pinError, err); err != nil || pinned.Delay != expectedDelay || unpinned.Delay != expectedDelay {
+			t.Errorf("seal_age=%s: pinned_delay=%s unpinned_delay=%s error=%v, expected delay=%s",
+				sealAge, pinned.Delay, unpinned.Delay, err, expectedDelay)
+		}
 	}
 }

@@ -93,7 +93,7 @@ func (s *simulation) sealWithStaleReports(t *rapid.T) {
 	if !isHeld || expected == nil {
 		expected = s.state.GetNewestEpoch()
 	}
-	snapshot, err := s.state.GetNewestSnapshot(testTenant)
+	snapshot, err := s.state.GetNewestSnapshot(testTenant, 0)
 	if err != nil || snapshot.Epoch != expected || s.state.GetVisibleEpoch("other") != s.state.GetNewestEpoch() {
 		t.Fatalf("a new snapshot has epoch=%+v and error=%v, expected epoch=%d", snapshot.Epoch, err, expected.Number)
 	}

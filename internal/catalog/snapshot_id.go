@@ -136,7 +136,8 @@ func (s *State) findSnapshot(tenant string, reference SnapshotReference) Snapsho
 }
 
 // GetNewestSnapshot returns an unpinned snapshot of GetVisibleEpoch, which is readable for RecentEpochLifetime.
-func (s *State) GetNewestSnapshot(tenant string) (Snapshot, error) {
+// requestTime is the cluster time at which the read began, in Unix nanoseconds, or zero if that is unknown.
+func (s *State) GetNewestSnapshot(tenant string, requestTime int64) (Snapshot, error) {
 	s.mutex.RLock()
 	epoch, newest := s.getVisibleEpoch(tenant), s.getNewestEpoch()
 	s.mutex.RUnlock()
@@ -144,6 +145,6 @@ func (s *State) GetNewestSnapshot(tenant string) (Snapshot, error) {
 		return Snapshot{}, errNoEpoch
 	}
 	return s.GetSnapshot(tenant, SnapshotReference{
-		CatalogIndex: epoch.CatalogIndex, UnpinnedEpoch: epoch.Number, Delay: epoch.getAge(newest),
+		CatalogIndex: epoch.CatalogIndex, UnpinnedEpoch: epoch.Number, Delay: epoch.getDelay(newest, requestTime),
 	})
 }

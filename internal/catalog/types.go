@@ -224,7 +224,7 @@ type Snapshot struct {
 	Tenant    string
 	Epoch     *Epoch
 	ExpiresAt int64 // Wall time, Unix nanoseconds.
-	// Delay is the age of Epoch at the pin or at GetNewestSnapshot. It is zero unless the epoch was held.
+	// Delay is the age of Epoch at the pin or at GetNewestSnapshot. It is zero unless the epoch was held or the seals had paused.
 	Delay time.Duration
 	// RetainedFrom has, for each signal, the time before which Epoch can lack rows because of retention, or zero.
 	RetainedFrom SignalTimes

@@ -111,6 +111,7 @@ func (c *snapshotService) ResolveSnapshot(ctx context.Context, tenant, id string
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
 	if id == "" {
+		requestTime := c.clock.GetLowerBound()
 		err := c.waitForRegistration(ctx)
 		if err == nil {
 			err = c.confirmState(ctx)
@@ -118,7 +119,7 @@ func (c *snapshotService) ResolveSnapshot(ctx context.Context, tenant, id string
 		if err != nil {
 			return catalog.Snapshot{}, err
 		}
-		return c.state.GetNewestSnapshot(tenant)
+		return c.state.GetNewestSnapshot(tenant, requestTime)
 	}
 	reference, err := c.parseSnapshotID(ctx, tenant, id)
 	if err == nil {

@@ -64,7 +64,7 @@ func (e endScenario) buildCluster(t *testing.T) *testCluster {
 
 func (c *testCluster) readCoverage(signal model.Signal, startSecond, endSecond int) string {
 	c.t.Helper()
-	snapshot, err := c.state.GetNewestSnapshot("tenant")
+	snapshot, err := c.state.GetNewestSnapshot("tenant", 0)
 	if err != nil {
 		c.t.Fatal(err)
 	}

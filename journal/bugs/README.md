@@ -764,6 +764,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An upgrade left an incident open, and two edits resolved an alert](small-alert-cases.md)
 - [Small differences from Loki and Jaeger](small-differences-from-loki-and-jaeger.md)
 - [A small stall during a scale-out counted as a replacement](small-stall-during-scale-out-is-missed.md)
+- [A snapshot after an outage of the catalog stated no delay](snapshot-after-catalog-outage-states-no-delay.md)
 - [Three small cases of reads under a snapshot](snapshot-read-small-cases.md)
 - [Many tenants with occasional spread batches prevented every restore point](sparse-tenants-block-restore-points.md)
 - [One 429 every 40 s made a healthy tenant inconclusive](sporadic-refusals-stop-coverage.md)
