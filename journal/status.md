@@ -56,7 +56,6 @@ Leads that nobody has reproduced or listed:
 - A rollback to 0.5.0 during a deferred resolution lost 2 of 24 pages, once.
 - After `rollups/` was deleted, reads took 55 to over 70 s on saturated cores. After a double loss, a snapshot of 70 s got 503.
 - A recreated rule file stalls during a bucket outage.
-- A window was `complete` beside a known late host without watermarks, and gained a new pod's records.
 
 ## Reproductions
 

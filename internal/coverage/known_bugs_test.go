@@ -89,3 +89,14 @@ func TestWindowLongAfterARecoveryHasItsDoubt(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "lost_nodes_acknowledge_after_recovery", violation)
 }
+
+func TestCompleteWindowGainsNoRecordOfANewPodOnAHostWithoutWatermarks(t *testing.T) {
+	lateHost := newRelayed("b", model.Logs, 0, endOfTests).with(func(s *sender) { s.service = "tax" }).withDelay(60)
+	newPod := newRelayed("b", model.Logs, 1980, endOfTests).withDelay(60)
+	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests), lateHost, newPod})
+	var violation error
+	if cluster.sealEpoch(getTime(2020)); cluster.readCoverage(model.Logs, 1700, 2000) == "complete" {
+		violation = fmt.Errorf("the window is complete without the records of host=%s from second=%d", newPod.host, newPod.first)
+	}
+	knownbugtest.ExpectFailure(t, "new_pod_without_watermarks_enters_complete_window", violation)
+}

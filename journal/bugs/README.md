@@ -30,6 +30,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A limited erasure of over 256 matches is incomplete before `finalize-upgrade`](many-matches-are-incomplete-before-finalization.md)
+- [A new pod on a host without watermarks adds rows to a complete window](new-pod-without-watermarks-enters-complete-window.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
 - [A chance pause ends sparse failures](pause-ends-sparse-failures.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
