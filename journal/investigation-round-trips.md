@@ -70,3 +70,15 @@ And does the cluster survive a zone that is cut off for 3 minutes, now that the 
 - **Undiagnosed:** after the cut, one answer said that `ledger-59` exhausts its CPU, which was not injected. Its report was not kept.
 
 Not run: users without a fault, the count of error logs, a restart, a destroyed zone and slow nodes.
+
+## On one machine
+
+0.5.0 beside 0.4.0, by the method of [Performance](../docs/performance.md#investigations). With 480 busier services, 0.5.0 took 1.7 times the CPU time of 0.4.0.
+
+| 200 requests | p99, s | 0.4.0 | CPU-s | 0.4.0 |
+|---|---|---|---|---|
+| `first` | 2.5 / 2.0 / 2.2 | 4.2 / 4.3 / 4.0 | **39 / 31 / 33** | 66 / 67 / 63 |
+| `own` | 1.9 / 1.1 / 1.2 | 3.5 / 3.9 / 3.7 | **29 / 16 / 19** | 55 / 62 / 60 |
+| `cold` | 2.5 / 1.9 / 2.2 | 3.3 / 4.4 / 3.9 | 39 / 30 / 34 | 50 / 69 / 62 |
+
+The target is 0.12 of 0.4.0's CPU time. In each round, 41 to 47 answers were wrong (0.4.0: 40 to 49), and 5 to 19 waited for coverage (23 to 99).
