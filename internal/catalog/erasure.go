@@ -301,10 +301,13 @@ func (c *contents) updateErasure(command *ErasureCommand) error {
 		erasure.Wait = *command.Wait
 	}
 	if err == nil {
+		previous := &c.Erasures[index]
 		c.Erasures = slices.Clone(c.Erasures)
 		c.Erasures[index] = erasure
 		if command.Cancels {
 			c.propagateCancel(&erasure)
+		} else if erasure.Phase == DeletingCopies {
+			c.restartAwaitingDeletions(previous)
 		}
 	}
 	return err
@@ -351,6 +354,14 @@ func (c *contents) findLastExpiryEpoch(erasure *Erasure) (epoch model.EpochNumbe
 	return epoch
 }
 
+// setDeletionBounds makes DeletingCopies cover all that has been replaced so far.
+func (c *contents) setDeletionBounds(erasure *Erasure) {
+	if erasure.MaskedEpoch = c.getNextEpochNumber(); c.ClusterVersion >= model.Version060 {
+		erasure.DeletionIndex = c.Index
+		erasure.BarrierEpoch = max(erasure.BarrierEpoch, c.findLastExpiryEpoch(erasure))
+	}
+}
+
 func (c *contents) endErasureStep(erasure *Erasure) {
 	for _, part := range c.parts.byID.Scan {
 		// An object can have returned since the coordinator has listed the pending parts.
@@ -371,9 +382,11 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 			}
 		}
 	case ErasingDerived:
-		if erasure.MaskedEpoch = c.getNextEpochNumber(); c.ClusterVersion >= model.Version060 {
-			erasure.DeletionIndex = c.Index
-			erasure.BarrierEpoch = max(erasure.BarrierEpoch, c.findLastExpiryEpoch(erasure))
+		c.setDeletionBounds(erasure)
+		for index := range c.Erasures { // RevokesSnapshots also ends the snapshots for which an awaited erasure waits now.
+			if other := &c.Erasures[index]; erasure.awaits(other) {
+				erasure.BarrierEpoch = max(erasure.BarrierEpoch, other.BarrierEpoch, other.LastChangeEpoch)
+			}
 		}
 		erasure.LacksEarlierValues = erasure.LacksEarlierValues && c.hasDerivedRows(erasure)
 	case DeletingCopies:

@@ -1,17 +1,15 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
+	"time"
 
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
-// cancelOverlappedErasure cancels an erasure with values when its repeat in service has reached phase, and returns the repeat.
-func cancelOverlappedErasure(t *testing.T, values []SealedValue, service string, phase ErasurePhase) Erasure {
-	f := newFixture(t)
+// beginOverlappedErasure begins an erasure with values, and returns its repeat in service once that has reached phase.
+func (f *fixture) beginOverlappedErasure(values []SealedValue, service string, phase ErasurePhase) Erasure {
 	part := f.addMergedPart()
 	first := Erasure{
 		ID: testErasureID, AttributeHashes: []uint64{1},
@@ -26,6 +24,13 @@ func cancelOverlappedErasure(t *testing.T, values []SealedValue, service string,
 		f.mustApply(Command{Erasure: &ErasureCommand{ID: repeat.ID, Step: repeat.Step, EndsStep: true}})
 		repeat, _ = f.state.GetErasure(repeat.ID)
 	}
+	return repeat
+}
+
+// cancelOverlappedErasure cancels the first erasure of beginOverlappedErasure, and returns the repeat.
+func cancelOverlappedErasure(t *testing.T, values []SealedValue, service string, phase ErasurePhase) Erasure {
+	f := newFixture(t)
+	repeat := f.beginOverlappedErasure(values, service, phase)
 	f.updateErasure(ErasureCommand{Cancels: true})
 	repeat, _ = f.state.GetErasure(repeat.ID)
 	return repeat
@@ -54,10 +59,47 @@ func TestCancelUpdatesTheRunningErasuresOfItsRows(t *testing.T) {
 	}
 }
 
-func TestCancelUpdatesARepeatThatHasEnded(t *testing.T) {
-	var violation error
-	if !cancelOverlappedErasure(t, []SealedValue{{Kind: redact.KindMatch}}, "checkout", ErasureComplete).HasUnattributedMatches {
-		violation = errors.New("the repeat is complete without the matches of the canceled erasure")
+func TestRepeatAwaitsTheErasureThatHasCollectedItsValues(t *testing.T) {
+	values, matches := []SealedValue{{Kind: redact.KindValue}}, []SealedValue{{Kind: redact.KindMatch}}
+	for name, testCase := range map[string]struct {
+		values    []SealedValue
+		service   string
+		isAwaited bool
+	}{
+		"values":                     {values, "checkout", true},
+		"matches":                    {matches, "checkout", true},
+		"matches of another service": {matches, "mailer", false},
+		"nothing collected":          {nil, "checkout", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			before := f.beginOverlappedErasure(testCase.values, testCase.service, DeletingCopies)
+			if awaited := f.state.ListAwaitedErasures(&before); (len(awaited) > 0) != testCase.isAwaited {
+				t.Fatalf("awaited=%+v, expected is_awaited=%t", awaited, testCase.isAwaited)
+			}
+			if first := f.getErasure(); testCase.isAwaited && before.BarrierEpoch < first.LastChangeEpoch {
+				t.Errorf("barrier_epoch=%d revokes no snapshot before last_change_epoch=%d", before.BarrierEpoch, first.LastChangeEpoch)
+			}
+			for f.seal(time.Second); f.getErasure().Phase < DeletingCopies; {
+				f.updateErasure(ErasureCommand{EndsStep: true})
+			}
+			after, _ := f.state.GetErasure(before.ID)
+			if len(f.state.ListAwaitedErasures(&after))+len(f.state.ListAwaitedErasures(f.getErasure())) > 0 {
+				t.Error("an erasure awaits one that has masked its derived data")
+			}
+			if isRestarted := after.MaskedEpoch == f.getErasure().MaskedEpoch && after.Step > before.Step; isRestarted != testCase.isAwaited {
+				t.Errorf("repeat=%+v has is_restarted=%t, expected %t", after, isRestarted, testCase.isAwaited)
+			}
+		})
 	}
-	knownbugtest.ExpectFailure(t, "repeat_ends_before_cancel", violation)
+}
+
+func TestErasureAwaitsNoneThatHasBegunAfterItsScan(t *testing.T) {
+	earlier := Erasure{ID: 1, Phase: DeletingCopies, RowsMaskedAt: 10, Selector: Selector{Times: model.AllTime, Services: []string{"checkout"}}}
+	for startedAt, expected := range map[int64]bool{10: true, 11: false} {
+		later := Erasure{ID: 2, StartedAt: startedAt, Selector: earlier.Selector, SealedValues: []SealedValue{{Kind: redact.KindMatch}}}
+		if actual := earlier.awaits(&later); actual != expected {
+			t.Errorf("started_at=%d has is_awaited=%t, expected %t", startedAt, actual, expected)
+		}
+	}
 }

@@ -132,6 +132,37 @@ func (s *State) HasUnfinishedMatches(selector *Selector) bool {
 	})
 }
 
+// awaits reports whether other has collected values that e could have collected from the same rows, and has yet to mask
+// their copies. e waits for that in DeletingCopies, which other has not reached, so the waits form no cycle.
+func (e *Erasure) awaits(other *Erasure) bool {
+	// RowsMaskedAt is zero before model.Version060.
+	if e.ID == other.ID || other.Phase >= DeletingCopies || e.RowsMaskedAt == 0 || other.StartedAt > e.RowsMaskedAt {
+		return false
+	}
+	return e.LacksValuesOf(other) || other.hasUnfinishedMatches() && e.Selector.IsLimited() && e.Selector.sharesRowsWith(&other.Selector)
+}
+
+// ListAwaitedErasures returns those that can have to mask their derived data before erasure ends DeletingCopies.
+func (s *State) ListAwaitedErasures(erasure *Erasure) []Erasure {
+	return slices.DeleteFunc(slices.Clone(s.ListErasures()), func(other Erasure) bool { return !erasure.awaits(&other) })
+}
+
+// LacksValuesOf reports whether other has masked values of an attribute or a context of e, and not yet their quotes.
+func (e *Erasure) LacksValuesOf(other *Erasure) bool {
+	return other.listUnfinishedAttributes() != nil && e.sharesAttributeWith(*other)
+}
+
+// restartAwaitingDeletions makes the erasures that have awaited other delete the parts that it has replaced too.
+// other is its state before DeletingCopies. It changes c.Erasures in place.
+func (c *contents) restartAwaitingDeletions(other *Erasure) {
+	for index := range c.Erasures {
+		if erasure := &c.Erasures[index]; erasure.Phase == DeletingCopies && erasure.awaits(other) {
+			c.setDeletionBounds(erasure)
+			c.setErasurePhase(erasure, DeletingCopies)
+		}
+	}
+}
+
 // propagateCancel records in the running erasures that the values of canceled are deleted. It changes c.Erasures in place.
 // Before model.Version060, canceled has neither AttributeHashes nor HasUnfinishedMatches.
 func (c *contents) propagateCancel(canceled *Erasure) {

@@ -148,6 +148,9 @@ func (s *step) checkSnapshots() error {
 
 // checkDeletion follows each copy from its part, or from its reservation, through the garbage list.
 func (s *step) checkDeletion(ctx context.Context) error {
+	if err := s.checkOtherErasures(ctx); err != nil {
+		return err
+	}
 	if s.erasure.PartsDeletedAt == 0 {
 		// A node of an earlier release would take the step for the last one.
 		if err := s.checkReplacedParts(); err != nil || s.state.GetClusterVersion() < model.Version060 {

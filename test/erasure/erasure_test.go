@@ -203,9 +203,9 @@ func TestValueInAStreamTableIsNotCalledErased(t *testing.T) {
 	c.waitForState(attributeErasure.ID, client.ErasureIncomplete)
 }
 
-func TestUnreadableObjectDelaysOnlyTheEndOfAnErasure(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, startBucket(t))
+// startBlockedErasure returns once an erasure has masked the recent rows, and waits for an unreadable object.
+func (c *testCluster) startBlockedErasure() (id string, repairObjects func()) {
+	t := c.t
 	c.sendRecords(time.Now().Add(-100 * 24 * time.Hour))
 	requireSuccess(t, c.Compact(t.Context()))
 	paths, err := listFilesWithSecrets(c.bucket.directory)
@@ -222,10 +222,19 @@ func TestUnreadableObjectDelaysOnlyTheEndOfAnErasure(t *testing.T) {
 	c.waitForErasure(erasure.ID, "a wait for a part, after the others", func(erasure client.Erasure) bool {
 		return strings.HasPrefix(erasure.WaitsFor, "part=") && erasure.MaskedRows == int64(len(signals))
 	})
-	for path, content := range contentByPath {
-		requireSuccess(t, os.WriteFile(path, content, 0o600))
+	return erasure.ID, func() {
+		for path, content := range contentByPath {
+			requireSuccess(t, os.WriteFile(path, content, 0o600))
+		}
 	}
-	c.waitForState(erasure.ID, client.ErasureComplete)
+}
+
+func TestUnreadableObjectDelaysOnlyTheEndOfAnErasure(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	id, repairObjects := c.startBlockedErasure()
+	repairObjects()
+	c.waitForState(id, client.ErasureComplete)
 	c.checkFiles()
 	c.checkRows(c.batches)
 }

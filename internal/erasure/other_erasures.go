@@ -1,0 +1,49 @@
+package erasure
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/redact"
+)
+
+// An erasure cannot collect the values that another has already masked. Only that one can mask their copies.
+
+// checkOtherErasures fails while another erasure has collected a value of this one, and has not masked its copies.
+func (s *step) checkOtherErasures(ctx context.Context) error {
+	for _, other := range s.state.ListAwaitedErasures(&s.erasure) {
+		isAwaited, err := s.canShareValues(ctx, &s.erasure, &other)
+		if err != nil {
+			return err
+		}
+		if isAwaited {
+			return fmt.Errorf("erasure id=%016x, which has masked values of this one in rows, and not yet in derived data; "+
+				"see its status", other.ID)
+		}
+	}
+	return nil
+}
+
+// canShareValues reports whether erasure can select a value that the running erasure other has masked.
+func (s *Service) canShareValues(ctx context.Context, erasure, other *catalog.Erasure) (bool, error) {
+	if erasure.LacksValuesOf(other) || other.HasOmittedMatches {
+		return true, nil
+	}
+	masker, err := s.getMasker(ctx, erasure)
+	if err != nil {
+		return false, err
+	}
+	if _, err := s.getMasker(ctx, other); err != nil { // It fetches the key.
+		return false, err
+	}
+	record, err := s.keys.get(other.ID)
+	if err != nil {
+		return false, err
+	}
+	values, err := openValues(other.SealedValues, record.Key)
+	return slices.ContainsFunc(values, func(value redact.AttributeValue) bool {
+		return value.Kind == redact.KindMatch && masker.MaskString(value.Text) != value.Text
+	}), err
+}

@@ -1,0 +1,44 @@
+package erasure
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
+)
+
+func TestErasureAwaitsAnotherOnlyForItsOwnValues(t *testing.T) {
+	const address = "asha@example.com"
+	for name, testCase := range map[string]struct {
+		rule                        redact.Rule
+		hasOmittedMatches, expected bool
+	}{
+		"same value":      {redact.Rule{Value: address}, false, true},
+		"other pattern":   {redact.Rule{Pattern: `\w+@`}, false, true},
+		"other value":     {redact.Rule{Value: "ravi@example.com"}, false, false},
+		"cards":           {redact.Rule{Luhn: true}, false, false},
+		"omitted matches": {redact.Rule{Luhn: true}, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			keys, _ := openKeyStore(t.TempDir())
+			service := &Service{state: catalog.NewState(), keys: keys}
+			service.options.ListRuleLabels = func(string) []redact.RuleLabels { return nil }
+			createErasure := func(id uint64, rule redact.Rule, values ...redact.AttributeValue) *catalog.Erasure {
+				record := keyRecord{ID: id, Key: redact.NewKey()}
+				if err := keys.add(record); err != nil {
+					t.Fatal(err)
+				}
+				return &catalog.Erasure{
+					ID: id, Selector: catalog.Selector{Services: []string{"checkout"}, Times: model.AllTime},
+					SealedRules: sealRules([]redact.Rule{rule}, record.Key), SealedValues: sealValues(values, nil, record.Key),
+				}
+			}
+			other := createErasure(1, redact.Rule{Pattern: `\S+@\S+`}, redact.AttributeValue{Kind: redact.KindMatch, Text: address})
+			other.HasOmittedMatches = testCase.hasOmittedMatches
+			if actual, err := service.canShareValues(t.Context(), createErasure(2, testCase.rule), other); actual != testCase.expected || err != nil {
+				t.Errorf("is_awaited=%t and error=%v, expected %t", actual, err, testCase.expected)
+			}
+		})
+	}
+}

@@ -1,0 +1,28 @@
+package erasure_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/client"
+)
+
+func TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startBucket(t))
+	firstID, repairObjects := c.startBlockedErasure()
+	c.sendAlert("declined " + card) // The first erasure masks it only once it knows all matches of its rows.
+	repeatRequest := request
+	repeatRequest.Start, repeatRequest.RevokeSnapshots = time.Now().Add(-time.Hour), true
+	repeat, err := c.StartErasure(t.Context(), repeatRequest)
+	requireSuccess(t, err)
+	c.waitForErasure(repeat.ID, "a wait for the first", func(erasure client.Erasure) bool {
+		return strings.Contains(erasure.WaitsFor, firstID)
+	})
+	repairObjects()
+	_, err = c.runAdmin("", "erasure", "revoke-snapshots", firstID) // The investigation of the alert has one.
+	requireSuccess(t, err)
+	c.waitForState(repeat.ID, client.ErasureComplete)
+	c.checkFiles()
+}
