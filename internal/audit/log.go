@@ -2,13 +2,15 @@
 // disk, and stores them in batches as log records of an internal tenant. docs/formats/audit-record.md describes them.
 //
 // Invariants:
-//   - A record is masked before it is queued. If the node lacks the tenant's rules, it is spooled without its text.
+//   - A record is masked before it is queued. If the node can lack a rule from before its request, it is spooled without
+//     its text.
 //   - A record leaves the queue and the spool only after the cluster has stored it.
 //   - A record can be stored more than once. Store.List returns one record for each ID.
 //   - No request fails because of the audit, and no call waits longer than syncTimeout.
 package audit
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -40,12 +42,15 @@ type Options struct {
 	Directory     string // Of the spool.
 	MaxQueueBytes int64
 	// Store is Store.Write.
-	Store        func(context.Context, []client.AuditRecord) error
-	GetMasker    func(tenant string) *redact.Masker // Returns the tenant's rules, or nil.
-	CheckCatalog func() error                       // That of Store. Optional.
-	GetTime      func() time.Time
-	Logger       *slog.Logger
+	Store     func(context.Context, []client.AuditRecord) error
+	GetMasker func(tenant string) *redact.Masker // Returns the tenant's rules, or nil.
+	// HasRules reports whether GetMasker has the rules that were acknowledged before startedAt. Optional.
+	HasRules func(startedAt time.Time) bool
+	GetTime  func() time.Time
+	Logger   *slog.Logger
 }
+
+type recordKey struct{ id, outcome string }
 
 // Log is the audit records of one node that the cluster has not stored yet. It is safe for concurrent use.
 type Log struct {
@@ -58,9 +63,9 @@ type Log struct {
 	mutex          sync.Mutex
 	queue          []client.AuditRecord
 	queueBytes     int64
-	lacksRules     map[string]bool // By ID, the queued records whose text only Store.Write masks.
-	storedCount    int             // Records that have left the queue. It is the number of queue[0].
-	nextSync       chan struct{}   // Closed and replaced once the spool has synced the queue.
+	lacksRules     map[recordKey]bool // The queued records whose text only Store.Write masks.
+	storedCount    int                // Records that have left the queue. It is the number of queue[0].
+	nextSync       chan struct{}      // Closed and replaced once the spool has synced the queue.
 	needsSync      bool
 	refusedCount   int64 // Refusals without a record, since the last summary.
 	droppedCount   int64 // Records that did not fit the queue, since the last summary.
@@ -75,7 +80,7 @@ type Log struct {
 // NewLog returns an empty Log. Run adds the records of earlier processes.
 func NewLog(options Options) *Log {
 	return &Log{
-		options: options, lacksRules: map[string]bool{},
+		options: options, lacksRules: map[recordKey]bool{},
 		refusals: rate.NewLimiter(refusalsPerSecond, refusalBurst), ingestRefusals: rate.NewLimiter(refusalsPerSecond, refusalBurst),
 		spoolWakeup: make(chan struct{}, 1), senderWakeup: make(chan struct{}, 1), senderSlot: make(chan struct{}, 1),
 		batchReady: make(chan struct{}, 1), batchSent: make(chan struct{}), nextSync: make(chan struct{}),
@@ -113,14 +118,15 @@ func (l *Log) AdmitRefusal(isIngest bool) bool {
 // Append masks record, also secret in it, and queues it. A later record with the same ID supersedes a started one.
 // If the queue stays full, the record goes to the node's log, without the text that an erasure could not reach there.
 func (l *Log) Append(record client.AuditRecord, secret string) {
-	lacksRules := record.Tenant != "" && l.options.CheckCatalog != nil && l.options.CheckCatalog() != nil
+	startedAt := time.Now().Add(-time.Duration(record.DurationMillis+1) * time.Millisecond) // DurationMillis is rounded down.
+	lacksRules := record.Tenant != "" && l.options.HasRules != nil && !l.options.HasRules(startedAt)
 	maskRecord(&record, secret, l.options.GetMasker(record.Tenant))
 	l.mutex.Lock()
 	isFull := !l.waitForSpaceLocked()
 	if isFull {
 		l.droppedCount++
 	} else if l.enqueueLocked(record); lacksRules {
-		l.lacksRules[record.ID] = true
+		l.lacksRules[recordKey{record.ID, record.Outcome}] = true
 	}
 	l.mutex.Unlock()
 	if isFull {
@@ -264,15 +270,20 @@ func (l *Log) summarizeLocked(count *int64, reason string) {
 }
 
 // removeSuperseded returns the most complete of the records of each ID, in their order. A response is recorded
-// as completed before it is sent, so an abort supersedes that.
+// as completed before it is sent, so an abort supersedes that. A record whose text was omitted gets that of another.
 func removeSuperseded(records []client.AuditRecord) []client.AuditRecord {
 	result, indexByID := make([]client.AuditRecord, 0, len(records)), make(map[string]int, len(records))
 	for _, record := range records {
-		if index, exists := indexByID[record.ID]; !exists {
+		index, exists := indexByID[record.ID]
+		if !exists {
 			indexByID[record.ID], result = len(result), append(result, record)
-		} else if record.Outcome != client.AuditStarted && result[index].Outcome != client.AuditAborted {
-			result[index] = record
+			continue
 		}
+		kept := &result[index]
+		if record.Outcome != client.AuditStarted && kept.Outcome != client.AuditAborted {
+			*kept, record = record, *kept
+		}
+		kept.URL, kept.Body = cmp.Or(kept.URL, record.URL), cmp.Or(kept.Body, record.Body)
 	}
 	return result
 }

@@ -238,3 +238,32 @@ func TestTextIsMaskedWhereverItIsTruncated(t *testing.T) {
 		}
 	}
 }
+
+func TestTextSurvivesAStopIfTheRulesWereConfirmedDuringItsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, confirmedAt := t.TempDir(), time.Now()
+		first := startNode(t, directory, true)
+		first.options.HasRules = func(startedAt time.Time) bool { return startedAt.Before(confirmedAt) }
+		appendRecord := func(id, outcome string, duration time.Duration) {
+			first.Append(client.AuditRecord{ID: id, Tenant: "alpha", Outcome: outcome, Body: id, DurationMillis: duration.Milliseconds()}, "")
+		}
+		appendRecord("tail", client.AuditStarted, 0)
+		time.Sleep(time.Minute)
+		appendRecord("tail", client.AuditAborted, 0) // The node no longer knows of its confirmation.
+		appendRecord("export", client.AuditCompleted, time.Minute)
+		appendRecord("confirmed", client.AuditStarted, 0)
+		time.Sleep(time.Second)
+		confirmedAt = time.Now()
+		appendRecord("confirmed", client.AuditCompleted, time.Second)
+		time.Sleep(time.Second)
+		appendRecord("unconfirmed", client.AuditCompleted, 0)
+		first.stop()
+		var bodies []string
+		for _, record := range startNode(t, directory, false).advance(false) {
+			bodies = append(bodies, record.Body)
+		}
+		if actual, expected := strings.Join(bodies, ","), "tail,export,confirmed,"; actual != expected {
+			t.Errorf("bodies=%q, expected %q", actual, expected)
+		}
+	})
+}

@@ -83,7 +83,7 @@ func (l *Log) omitUnmaskedTextLocked(records []client.AuditRecord) []client.Audi
 	}
 	records = slices.Clone(records)
 	for index := range records {
-		if record := &records[index]; l.lacksRules[record.ID] {
+		if record := &records[index]; l.lacksRules[recordKey{record.ID, record.Outcome}] {
 			record.URL, record.Body, record.Error = "", "", ""
 		}
 	}

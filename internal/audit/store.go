@@ -43,8 +43,10 @@ type Store struct {
 	Queries         *query.Engine
 	// Ingest is ingest.Service.Write.
 	Ingest func(ctx context.Context, request ingest.Request) (ingest.Result, error)
-	// CheckCatalog fails while Catalog can lack an acknowledged redaction rule.
-	CheckCatalog func() error
+	// CheckCatalog returns nil once Catalog has every acknowledged redaction rule and erasure.
+	CheckCatalog func(context.Context) error
+	// ProcessStartTime is on the clock of the records. An earlier one can be from a member that was declared lost.
+	ProcessStartTime time.Time
 	// IsRemoved reports whether this node has left the cluster, so that no erasure waits for its spool.
 	IsRemoved func() bool
 	// AcquireMaskers is erasure.Service.AcquireMaskers.
@@ -91,11 +93,11 @@ func encodeRecord(record *client.AuditRecord) *logspb.LogRecord {
 // Write stores records as one batch, without the values of running erasures and of the rules that Append has lacked.
 // After an error they can have been stored.
 func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
-	if err := s.CheckCatalog(); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout) // It also ends a write whose node is paused after CheckCatalog.
+	defer cancel()
+	if err := s.CheckCatalog(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
 	logRecords, maskersByTenant := make([]*logspb.LogRecord, len(records)), map[string][]*redact.Masker{}
 	for index, record := range records {
 		if _, isAcquired := maskersByTenant[record.Tenant]; !isAcquired {
@@ -106,7 +108,7 @@ func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
 			defer release() // An erasure must wait for the batch.
 			maskersByTenant[record.Tenant] = append(maskers, s.Catalog.GetMasker(record.Tenant))
 		}
-		if s.IsRemoved() && s.precedesCompleteErasure(&record) { // The rules of that erasure are deleted.
+		if s.precedesCompleteErasure(&record) { // The rules of that erasure are deleted.
 			record.URL, record.Body, record.Error = "", "", ""
 		}
 		for _, masker := range maskersByTenant[record.Tenant] {
@@ -128,10 +130,13 @@ func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
 	return err
 }
 
+// precedesCompleteErasure reports whether an erasure has ended without waiting for record. It waits for the queues of
+// the members, but neither for a former member nor for a request that outlasts it.
 func (s *Store) precedesCompleteErasure(record *client.AuditRecord) bool {
+	canBeOfFormerMember := s.IsRemoved() || record.Time.Before(s.ProcessStartTime)
 	return slices.ContainsFunc(s.Catalog.ListErasures(), func(erasure catalog.Erasure) bool {
 		return erasure.Selector.Tenant == record.Tenant && erasure.Phase == catalog.ErasureComplete &&
-			record.Time.UnixNano() <= erasure.EndedAt
+			(record.Time.UnixNano() <= erasure.StartedAt || canBeOfFormerMember && record.Time.UnixNano() <= erasure.EndedAt)
 	})
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
+const erasureDuration = 5 * time.Minute
+
 // completeErasure returns a catalog in which an erasure of tenant has ended at endTime.
 func completeErasure(t *testing.T, tenant string) (_ *catalog.State, endTime time.Time) {
 	const erasureID = 1
@@ -30,7 +32,9 @@ func completeErasure(t *testing.T, tenant string) (_ *catalog.State, endTime tim
 	applyCommand(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}})
 	applyCommand(catalog.Command{Seal: &catalog.SealCommand{WallTime: wallTime}})
 	erasure := applyCommand(catalog.Command{Erasure: &catalog.ErasureCommand{
-		Begin: &catalog.Erasure{ID: erasureID, Selector: catalog.Selector{Tenant: tenant, Times: model.AllTime}},
+		Begin: &catalog.Erasure{
+			ID: erasureID, Selector: catalog.Selector{Tenant: tenant, Times: model.AllTime}, StartedAt: wallTime - int64(erasureDuration),
+		},
 	}})
 	for erasure.IsRunning() {
 		erasure = applyCommand(catalog.Command{Erasure: &catalog.ErasureCommand{ID: erasureID, Step: erasure.Step, EndsStep: true}})
@@ -42,24 +46,30 @@ func TestRemovedNodeStoresNoTextFromBeforeACompleteErasure(t *testing.T) {
 	const address, principal = "asha@example.com", "analyst"
 	state, endTime := completeErasure(t, "alpha")
 	for _, testCase := range []struct {
-		name, tenant       string
-		offset             time.Duration
-		isRemoved, hasText bool
+		name, tenant                    string
+		offset                          time.Duration
+		isRemoved, isRestarted, hasText bool
 	}{
-		{"before the erasure", "alpha", -time.Minute, true, false},
-		{"after the erasure", "alpha", time.Minute, true, true},
-		{"other tenant", "beta", -time.Minute, true, true},
-		{"member", "alpha", -time.Second, false, true},
+		{"before the erasure", "alpha", -time.Minute, true, false, false},
+		{"after the erasure", "alpha", time.Minute, true, false, true},
+		{"other tenant", "beta", -time.Minute, true, false, true},
+		{"member", "alpha", -time.Second, false, false, true},
+		{"node that was declared lost", "alpha", -time.Minute, false, true, false},
+		{"restart after the erasure", "alpha", time.Minute, false, true, true},
+		{"request that outlasts the erasure", "alpha", -erasureDuration - time.Second, false, false, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			var body []byte
 			store := Store{
-				Catalog: state, CheckCatalog: func() error { return nil }, IsRemoved: func() bool { return testCase.isRemoved },
+				Catalog: state, CheckCatalog: func(context.Context) error { return nil }, IsRemoved: func() bool { return testCase.isRemoved },
 				AcquireMaskers: func(context.Context, string) ([]*redact.Masker, func(), error) { return nil, func() {}, nil },
 				Ingest: func(_ context.Context, request ingest.Request) (ingest.Result, error) {
 					body = request.Body
 					return ingest.Result{}, nil
 				},
+			}
+			if testCase.isRestarted {
+				store.ProcessStartTime = endTime.Add(time.Hour)
 			}
 			err := store.Write(t.Context(), []client.AuditRecord{{
 				Time: endTime.Add(testCase.offset), Tenant: testCase.tenant, Principal: principal, URL: address, Body: address, Error: address,

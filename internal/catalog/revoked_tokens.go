@@ -24,7 +24,7 @@ func (c *contents) revokeToken(token RevokedToken) error {
 		return model.Errorf(model.CodeConflict, "token_count=%d are revoked and unexpired, which is the limit", len(tokens))
 	}
 	index, _ := findRevokedToken(tokens, token.Digest)
-	c.RevokedTokens = slices.Insert(tokens, index, token)
+	c.RevokedTokens, c.RevocationIndex = slices.Insert(tokens, index, token), c.Index
 	return nil
 }
 
@@ -48,4 +48,11 @@ func (s *State) IsTokenRevoked(digest [sha256.Size]byte) bool {
 	defer s.mutex.RUnlock()
 	_, exists := findRevokedToken(s.RevokedTokens, digest)
 	return exists
+}
+
+// GetRevocationIndex returns the catalog index of the last sign-out, or zero.
+func (s *State) GetRevocationIndex() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.RevocationIndex
 }

@@ -91,6 +91,7 @@ type scalars struct {
 	LookupRoots     []LookupRoot     `cbor:",omitempty"` // Sorted by tenant. An update replaces the slice.
 	RuleFiles       []RuleFile       `cbor:",omitempty"` // An update replaces the slice.
 	RevokedTokens   []RevokedToken   `cbor:",omitempty"` // Sorted by digest. An update replaces the slice.
+	RevocationIndex uint64           `cbor:",omitempty"` // Of the last RevokeToken.
 	Erasures        []Erasure        `cbor:",omitempty"` // An update replaces the slice.
 }
 

@@ -35,6 +35,8 @@ type catalogAccess struct {
 	feedTime     atomic.Pointer[time.Time]
 	feedTerm     atomic.Uint64                        // Of the leader that gave that answer.
 	observations atomic.Pointer[catalog.Observations] // From the last answered heartbeat.
+	syncTime     atomic.Pointer[time.Time]            // At which the last successful Sync was called.
+	feedMutex    sync.Mutex                           // Held by pollFeed.
 
 	loadedFencing fencingFile // At the start. It is immutable.
 
@@ -49,6 +51,7 @@ func newCatalogAccess(options Options) *catalogAccess {
 	access.addresses.entries = map[model.NodeID]announcement{}
 	access.savedAddresses.Store(&options.SavedAddresses)
 	access.feedTime.Store(&time.Time{})
+	access.syncTime.Store(&time.Time{})
 	access.observations.Store(&catalog.Observations{})
 	access.leaderHint.Store(&model.Peer{})
 	return access
@@ -112,11 +115,15 @@ func (c *catalogAccess) waitUntil(ctx context.Context, failureMessage string, is
 
 // Sync waits until State has every command that was committed before the call. It needs a quorum of the catalog.
 func (c *catalogAccess) Sync(ctx context.Context) error {
+	calledAt := time.Now()
 	index, err := invokeLeader[struct{}, uint64](ctx, c, rpc.Control, methodGetIndex, struct{}{})
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.WaitForIndex(ctx, index)
 	}
-	return c.WaitForIndex(ctx, index)
+	for previous := c.syncTime.Load(); err == nil && previous.Before(calledAt); previous = c.syncTime.Load() {
+		c.syncTime.CompareAndSwap(previous, &calledAt)
+	}
+	return err
 }
 
 // BuildPlan returns the parts and log ranges of the selected rows of epoch, including the parts in manifest files.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,34 +15,9 @@ import (
 
 func (c *catalogAccess) followFeed(ctx context.Context, host *consensus.Host) error {
 	for ctx.Err() == nil {
-		after, lane, requestedAt := c.state.GetIndex(), rpc.Control, time.Now()
-		if after == 0 {
-			lane = rpc.Bulk
-		}
-		response, err := invokeLeader[uint64, feedResponse](ctx, c, lane, methodFollow, after)
-		if err != nil {
-			if ctx.Err() == nil {
-				c.options.Logger.Warn("waiting for the catalog", "seed_addresses", c.listSeedAddresses(),
-					"error", err)
-			}
-			continue
-		}
-		if response.Checkpoint != nil {
-			if err := c.state.Restore(response.Checkpoint); err != nil {
-				return err
-			}
-		}
-		for offset, entry := range response.Entries {
-			if c.state.GetClusterVersion() <= model.MaxClusterVersion {
-				c.state.Apply(after+1+uint64(offset), entry)
-			}
-		}
-		if err := c.adoptClusterVersion(); err != nil {
+		if err := c.pollFeed(ctx); err != nil {
 			return err
 		}
-		c.feedTime.Store(&requestedAt)
-		c.feedTerm.Store(max(c.feedTerm.Load(), response.Term))
-		c.changed.notify()
 		switch c.state.GetRetirementReason(c.Self().ID) {
 		case catalog.Replaced, catalog.DeclaredLost:
 			return c.explainRetirement(ctx, host)
@@ -52,6 +28,50 @@ func (c *catalogAccess) followFeed(ctx context.Context, host *consensus.Host) er
 		}
 	}
 	return nil
+}
+
+// pollFeed applies one response of the leader. It only logs the failure of the request.
+func (c *catalogAccess) pollFeed(ctx context.Context) error {
+	c.feedMutex.Lock()
+	defer c.feedMutex.Unlock()
+	after, lane, requestedAt := c.state.GetIndex(), rpc.Control, time.Now()
+	if after == 0 {
+		lane = rpc.Bulk
+	}
+	response, err := invokeLeader[uint64, feedResponse](ctx, c, lane, methodFollow, after)
+	if err != nil {
+		if ctx.Err() == nil {
+			c.options.Logger.Warn("waiting for the catalog", "seed_addresses", c.listSeedAddresses(),
+				"error", err)
+		}
+		return nil
+	}
+	if response.Checkpoint != nil {
+		if err := c.state.Restore(response.Checkpoint); err != nil {
+			return err
+		}
+	}
+	for offset, entry := range response.Entries {
+		if c.state.GetClusterVersion() <= model.MaxClusterVersion {
+			c.state.Apply(after+1+uint64(offset), entry)
+		}
+	}
+	if err := c.adoptClusterVersion(); err != nil {
+		return err
+	}
+	c.feedTime.Store(&requestedAt)
+	c.feedTerm.Store(max(c.feedTerm.Load(), response.Term))
+	c.changed.notify()
+	return nil
+}
+
+// syncAfterRemoval is Sync for a node whose followFeed has ended.
+func (c *catalogAccess) syncAfterRemoval(ctx context.Context) error {
+	index, err := invokeLeader[struct{}, uint64](ctx, c, rpc.Control, methodGetIndex, struct{}{})
+	for err == nil && c.state.GetIndex() < index {
+		err = cmp.Or(c.pollFeed(ctx), ctx.Err())
+	}
+	return err
 }
 
 // explainRetirement returns consensus.ErrDiverged, ErrReplaced or ErrRetired.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -47,17 +48,22 @@ func (c *catalogAccess) ReadRedaction(ctx context.Context, tenant string) (*cata
 	return c.state.GetRedaction(tenant), nil
 }
 
-// CheckRedactionRules returns CodeUnavailable while the catalog can acknowledge a rule that State lacks, because this
-// node has not registered or has no lease. A removed node gets no further state, and must still store its audit.
-func (c *membership) CheckRedactionRules() error {
+// CheckRedactionRules returns nil once State has the rules and the erasures that were acknowledged before the call.
+// A removed node can call it too, because it must still store its audit.
+func (c *membership) CheckRedactionRules(ctx context.Context) error {
 	if c.state.GetRetirementReason(c.Self().ID) == catalog.Removed { // After a restart, it never registers.
-		return nil
+		return c.syncAfterRemoval(ctx)
 	}
 	if err := c.CheckRegistration(); err != nil {
 		return err
 	}
-	if lease := c.lease.Load(); lease.isValid() && c.state.GetIndex() >= lease.firstIndex {
-		return nil
-	}
-	return model.Errorf(model.CodeUnavailable, "this node cannot confirm its redaction rules with the catalog")
+	return c.confirmState(ctx)
+}
+
+// HasRedactionRules reports whether State is known to have the rules that were acknowledged before startedAt, which is
+// a past result of time.Now. It sends no message.
+func (c *catalogAccess) HasRedactionRules(startedAt time.Time) bool {
+	lease := c.lease.Load()
+	return lease != nil && !lease.isDegraded && startedAt.Before(lease.expiresAt) && c.state.GetIndex() >= lease.firstIndex ||
+		!c.syncTime.Load().Before(startedAt)
 }

@@ -35,7 +35,7 @@ const (
 	fenceLifetime = 250 * time.Millisecond
 )
 
-// redactionRevisions has, by tenant, the catalog index of the last change of its rules.
+// redactionRevisions has, by tenant, the catalog index of the last change of its rules, and also revocationKey.
 type redactionRevisions map[string]uint64
 
 func (r redactionRevisions) addRevisions(other redactionRevisions) {
@@ -79,6 +79,9 @@ func (c *catalogAccess) hasAcknowledgedState() bool {
 func (c *catalogAccess) loadRevisions() (redactionRevisions, error) {
 	hasLease := c.hasAcknowledgedState()
 	revisions := redactionRevisions(c.state.ListRedactionRevisions())
+	if index := c.state.GetRevocationIndex(); index != 0 {
+		revisions[revocationKey] = index
+	}
 	var saved fenceFile
 	data, err := os.ReadFile(c.options.RedactionFencePath)
 	if err == nil {
@@ -140,44 +143,56 @@ func callUntilSufficient[Response any](
 	return responses
 }
 
+// hasVoterMajority reports whether most voters of shard pass isCounted.
+func hasVoterMajority(shard *catalog.Shard, isCounted func(model.NodeID) bool) bool {
+	voters := shard.Voters
+	if len(voters) == 0 {
+		voters = listPeerIDs(shard.InitialMembers)
+	}
+	voterCount := 0
+	for _, id := range voters {
+		if isCounted(id) {
+			voterCount++
+		}
+	}
+	return voterCount > len(voters)/2
+}
+
 // listUnfencedShards returns the shards whose voters outside fencedNodes are a majority.
 func listUnfencedShards(shards []*catalog.Shard, fencedNodes map[model.NodeID]struct{}) (ids []model.ShardID) {
+	isUnfenced := func(id model.NodeID) bool {
+		_, isFenced := fencedNodes[id]
+		return !isFenced
+	}
 	for _, shard := range shards {
-		voters := shard.Voters
-		if len(voters) == 0 {
-			voters = listPeerIDs(shard.InitialMembers)
-		}
-		unfencedCount := 0
-		for _, id := range voters {
-			if _, isFenced := fencedNodes[id]; !isFenced {
-				unfencedCount++
-			}
-		}
-		if unfencedCount > len(voters)/2 {
+		if hasVoterMajority(shard, isUnfenced) {
 			ids = append(ids, shard.ID)
 		}
 	}
 	return ids
 }
 
+func (c *catalogAccess) listPeers() (peers []model.Peer) {
+	for _, node := range c.state.ListNodes() {
+		peers = append(peers, node.Peer)
+	}
+	return peers
+}
+
 // fenceShards returns nil once no leader without a lease appends a batch of tenant before it has applied revision.
 func (c *catalogAccess) fenceShards(ctx context.Context, tenant string, revision uint64) error {
 	callContext, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	var peers []model.Peer
-	for _, node := range c.state.ListNodes() {
-		peers = append(peers, node.Peer)
-	}
 	shards := c.state.ListShards()
-	fencedNodes := callUntilSufficient(callContext, peers,
+	fencedNodes := callUntilSufficient(callContext, c.listPeers(),
 		func(ctx context.Context, peer model.Peer) (struct{}, error) {
 			return rpc.Invoke[redactionRevisions, struct{}](
 				ctx, c.options.Transport, peer, rpc.Control, methodSaveRevision, redactionRevisions{tenant: revision})
 		},
 		func(nodes map[model.NodeID]struct{}) bool { return len(listUnfencedShards(shards, nodes)) == 0 })
 	if ids := listUnfencedShards(shards, fencedNodes); len(ids) > 0 {
-		return model.Errorf(model.CodeUnavailable, "the rules are stored, but most voters of shards=%v are unreachable "+
-			"and can still accept unmasked batches; repeat the request", ids)
+		return model.Errorf(model.CodeUnavailable, "the change is stored, but most voters of shards=%v are unreachable "+
+			"and can still accept batches without it; repeat the request", ids)
 	}
 	return admission.Sleep(ctx, fenceLifetime)
 }
@@ -194,7 +209,7 @@ func (c *catalogAccess) ConfirmRedaction(ctx context.Context, shard model.ShardI
 	}
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
-	revisions, err := c.pollRevisions(ctx, shard)
+	revisions, err := c.pollShardRevisions(ctx, shard)
 	if err == nil && c.WaitForIndex(ctx, revisions[tenant]) != nil {
 		err = model.Errorf(model.CodeUnavailable, "the shard leader lacks the redaction rules of revision=%d",
 			revisions[tenant])
@@ -205,41 +220,52 @@ func (c *catalogAccess) ConfirmRedaction(ctx context.Context, shard model.ShardI
 	return err
 }
 
-// pollRevisions returns the revisions after State that a majority of the voters of shard have.
-func (c *catalogAccess) pollRevisions(ctx context.Context, shard model.ShardID) (redactionRevisions, error) {
-	oldestStart := time.Now().Add(-fenceLifetime)
-	errNoMajority := model.Errorf(model.CodeUnavailable,
-		"the leader of shard=%d reaches neither the catalog nor a majority of its voters", shard)
-	value, _ := c.revisionPolls.LoadOrStore(shard, &revisionPoll{slot: make(chan struct{}, 1)})
-	poll := value.(*revisionPoll)
-	select {
-	case poll.slot <- struct{}{}:
-		defer func() { <-poll.slot }()
-	case <-ctx.Done():
-		return nil, errNoMajority
-	}
-	if poll.startedAt.After(oldestStart) {
-		return poll.revisions, nil
-	}
+// pollShardRevisions returns the revisions after State that a majority of the voters of shard have.
+func (c *catalogAccess) pollShardRevisions(ctx context.Context, shard model.ShardID) (redactionRevisions, error) {
 	var voters []model.Peer
 	if host := c.host.Load(); host != nil {
 		if group := host.GetGroup(GetShardGroup(shard)); group != nil {
 			voters = group.Status().Voters
 		}
 	}
+	revisions, isAnswered := c.pollRevisions(ctx, shard, voters,
+		func(responses map[model.NodeID]redactionRevisions) bool { return len(responses) > len(voters)/2 })
+	if !isAnswered {
+		return nil, model.Errorf(model.CodeUnavailable,
+			"the leader of shard=%d reaches neither the catalog nor a majority of its voters", shard)
+	}
+	return revisions, nil
+}
+
+// pollRevisions returns the revisions after State that peers have, once their responses pass isMajority. Calls with
+// one key share those for fenceLifetime.
+func (c *catalogAccess) pollRevisions(
+	ctx context.Context, key model.ShardID, peers []model.Peer, isMajority func(map[model.NodeID]redactionRevisions) bool,
+) (_ redactionRevisions, isAnswered bool) {
+	oldestStart := time.Now().Add(-fenceLifetime)
+	value, _ := c.revisionPolls.LoadOrStore(key, &revisionPoll{slot: make(chan struct{}, 1)})
+	poll := value.(*revisionPoll)
+	select {
+	case poll.slot <- struct{}{}:
+		defer func() { <-poll.slot }()
+	case <-ctx.Done():
+		return nil, false
+	}
+	if poll.startedAt.After(oldestStart) {
+		return poll.revisions, true
+	}
 	startedAt, index := time.Now(), c.state.GetIndex()
-	isMajority := func(responses map[model.NodeID]redactionRevisions) bool { return len(responses) > len(voters)/2 }
-	responses := callUntilSufficient(ctx, voters,
+	responses := callUntilSufficient(ctx, peers,
 		func(ctx context.Context, peer model.Peer) (redactionRevisions, error) {
 			return rpc.Invoke[uint64, redactionRevisions](
 				ctx, c.options.Transport, peer, rpc.Control, methodListRevisions, index)
 		}, isMajority)
 	if !isMajority(responses) {
-		return nil, errNoMajority
+		return nil, false
 	}
 	poll.startedAt, poll.revisions = startedAt, redactionRevisions{}
 	for _, revisions := range responses {
 		poll.revisions.addRevisions(revisions)
 	}
-	return poll.revisions, nil
+	return poll.revisions, true
 }

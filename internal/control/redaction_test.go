@@ -154,7 +154,7 @@ func TestUnregisteredNodeConfirmsItsRulesOnlyAfterItsRemoval(t *testing.T) {
 		options.Node = added
 		restarted := &membership{catalogAccess: newCatalogAccess(options)}
 		requireSuccess(t, restarted.state.Restore(nodes[0].state.CreateCheckpoint().Encode()))
-		return restarted.CheckRedactionRules()
+		return restarted.CheckRedactionRules(t.Context())
 	}
 	commitWithRetries(catalog.Command{RegisterNode: &added}, func() bool { return nodes[0].state.GetNode(added.ID) != nil })
 	if err := checkAfterRestart(); !model.HasCode(err, model.CodeUnavailable) {
@@ -162,5 +162,39 @@ func TestUnregisteredNodeConfirmsItsRulesOnlyAfterItsRemoval(t *testing.T) {
 	}
 	commitWithRetries(catalog.Command{RemoveNode: &catalog.RemoveNodeCommand{Name: added.Name}},
 		func() bool { return nodes[0].state.GetRetirementReason(added.ID) == catalog.Removed })
-	requireSuccess(t, checkAfterRestart())
+	waittest.WaitForSuccess(t, time.Minute, checkAfterRestart)
+}
+
+// No change of rules waits for a degraded node.
+func TestLeaseOfADegradedNodeConfirmsNoRules(t *testing.T) {
+	t.Parallel()
+	node := startFencedCatalog(t)[0]
+	view := &membership{catalogAccess: newCatalogAccess(node.options)}
+	view.registration.Store(1)
+	requireSuccess(t, view.state.Restore(node.state.CreateCheckpoint().Encode()))
+	view.renewLease(leaseGrant{Index: view.state.GetIndex(), Duration: time.Hour, IsDegraded: true}, time.Now())
+	addCardRule(t, node, "tenant")
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := view.CheckRedactionRules(ctx); err == nil || view.HasRedactionRules(startedAt) {
+		t.Errorf("error=%v and has_rules=%t without the rule", err, view.HasRedactionRules(startedAt))
+	}
+	feedContext, stopFeed := context.WithCancel(t.Context())
+	var feed sync.WaitGroup
+	defer feed.Wait()
+	defer stopFeed()
+	feed.Go(func() { _ = view.followFeed(feedContext, node.host) }) // A failure shows in the next check.
+	waittest.WaitForSuccess(t, time.Minute, func() error { return view.CheckRedactionRules(t.Context()) })
+	if view.state.GetMasker("tenant") == nil || !view.HasRedactionRules(startedAt) || view.HasRedactionRules(time.Now().Add(time.Second)) {
+		t.Error("the node must have the rules of the requests that began before its confirmation, and of no later one")
+	}
+}
+
+func TestExpiredLeaseConfirmsTheRulesOfEarlierRequests(t *testing.T) {
+	view, now := newCatalogAccess(Options{}), time.Now()
+	view.renewLease(leaseGrant{Duration: time.Minute}, now.Add(-time.Hour))
+	if hasEarlier, hasLater := view.HasRedactionRules(now.Add(-time.Hour)), view.HasRedactionRules(now); !hasEarlier || hasLater {
+		t.Errorf("has_rules=%t during the lease and %t after it, expected true and false", hasEarlier, hasLater)
+	}
 }

@@ -25,7 +25,7 @@ const (
 func (n *node) createAudit() {
 	n.auditStore = &audit.Store{
 		Catalog: n.control.State(), ResolveSnapshot: n.control.ResolveSnapshot, Queries: n.queries, Ingest: n.ingest.Write,
-		AcquireMaskers: n.erasures.AcquireMaskers, CheckCatalog: n.control.CheckRedactionRules,
+		AcquireMaskers: n.erasures.AcquireMaskers, CheckCatalog: n.control.CheckRedactionRules, ProcessStartTime: n.control.Clock().GetTime(),
 		IsRemoved: func() bool { return n.control.State().GetRetirementReason(n.control.Self().ID) == catalog.Removed },
 	}
 	if n.options.Config.Security.HasAudit() {
@@ -33,7 +33,7 @@ func (n *node) createAudit() {
 			Node: n.options.Name, Directory: n.directory.getPath(auditDirectoryName), Store: n.auditStore.Write,
 			MaxQueueBytes: min(max(n.getMemoryShare(auditQueuePercent), minAuditQueueBytes), maxAuditQueueBytes),
 			GetMasker:     n.control.State().GetMasker, GetTime: n.control.Clock().GetTime, Logger: n.options.Logger,
-			CheckCatalog: n.control.CheckRedactionRules,
+			HasRules: n.control.HasRedactionRules,
 		})
 	}
 }

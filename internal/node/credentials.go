@@ -54,7 +54,7 @@ type tokenRevocations struct{ node *node }
 
 func (r tokenRevocations) RevokeToken(ctx context.Context, user openid.User) error {
 	// A stale catalog has an earlier version.
-	if err := r.WaitForRevocations(ctx); err != nil || r.node.control.State().GetClusterVersion() < model.Version060 {
+	if err := r.node.control.Sync(ctx); err != nil || r.node.control.State().GetClusterVersion() < model.Version060 {
 		return err
 	}
 	expiresAt := min(user.TokenEndsAt.Unix(), math.MaxInt64/int64(time.Second)) * int64(time.Second)

@@ -36,10 +36,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
-- [The repeat of an erasure stays complete if the first is canceled after its end](repeat-ends-before-cancel.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
-- [A paused node that was removed writes an erased value into the audit](resumed-removed-node-stores-erased-value.md)
 - [Rollup files keep the cells of expired rows](rollups-outlive-retention.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A redaction rule masks the last words of an unrelated template](rule-masks-end-of-unrelated-template.md)
@@ -103,6 +101,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A small stalled instance permits `no_anomaly`](small-stalled-instance-permits-no-anomaly.md)
 - [One stale answer of the bucket lost a backup or its objects](stale-read-releases-abandoned-backup.md)
 - [A failing host that stalled beside a new pod counted as recovered](stalled-failing-host-counts-as-recovered.md)
+- [A node that stops without the catalog loses the text of audit records](stop-without-catalog-loses-audit-text.md)
 - [A log template kept some words of a masked value](template-keeps-words-of-value.md)
 - [A pair of servers with the label `replica` counts twice](thanos-replica-counts-twice.md)
 - [Two old disks beside a down voter lose batches](two-old-disks-beside-down-voter.md)
@@ -235,6 +234,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A node that was declared lost deleted the only copy of batches](declared-lost-node-deletes-only-copy.md)
 - [One coverage read took twice a node's memory](declared-services-exhaust-memory.md)
 - [The default of a copied label made an erasure incomplete](default-label-makes-erasure-incomplete.md)
+- [A degraded node masked its audit records without an acknowledged rule](degraded-node-audits-without-new-rule.md)
 - [A delayed verification stopped the original of a copied cluster](delayed-verification-stops-original.md)
 - [A deleted or corrupt backup was not written again](deleted-backup-not-rewritten.md)
 - [A deleted pod never ended in a large scrape of kube-state-metrics](deleted-pod-in-large-scrape-never-ends.md)
@@ -475,6 +475,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Healthy peers counted as silent during large responses](large-rpc-payload-counts-as-silence.md)
 - [The last pause of an ended instance was covered too early](last-pause-of-an-ended-instance.md)
 - [An incident stayed open if a late alert ended before its episode began](late-alert-never-resolves.md)
+- [A lost node or a long request wrote an erased value into the audit](late-audit-record-stores-erased-value.md)
 - [A new instance whose first batch lacked a watermark was no successor](late-first-watermark-is-no-successor.md)
 - [A report said that a late host had stopped sending](late-host-called-stopped.md)
 - [The agent's watermark passed a new process that was 40 s late](late-process-behind-agent.md)
@@ -652,6 +653,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A removed target without `up` stayed silent](removed-target-without-up-stays-silent.md)
 - [A label that a rule had renamed kept an erased value](renamed-label-keeps-erased-value.md)
 - [Repair chose a failing disk again and again](repair-always-picks-failing-disk.md)
+- [The repeat of an erasure was complete before the first had masked its copies](repeat-ends-before-cancel.md)
 - [A repeated change was stored again](repeated-change-is-stored-again.md)
 - [A limited erasure that was repeated after a cancel left a card number in alerts](repeated-erasure-forgets-canceled-matches.md)
 - [The repeat of a canceled pattern with a context left its value in an incident](repeated-erasure-forgets-context-values.md)
@@ -696,6 +698,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Erased metric points doubled after a restore](restored-erased-points-double.md)
 - [Rows of a restored flush were never compared with a resend](restored-flush-doubles-resend.md)
 - [Restored sessions changed a pinned listing of origins](restored-sessions-vary-under-pin.md)
+- [A paused node that was removed wrote an erased value into the audit](resumed-removed-node-stores-erased-value.md)
 - [A rolling restart to a longer retention deleted acknowledged records](retention-settings-misapplied.md)
 - [`retired/` held the space that the repair needed](retired-files-block-repair.md)
 - [A node that was declared lost made a survivor discard its state](retired-witness-destroys-quorum.md)
@@ -797,6 +800,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A restore refused, and then deleted, the only current backup](tiers-restore-discards-resumed-cluster.md)
 - [A header that TLS ended got 400](tls-close-within-a-header-gets-400.md)
 - [A token stayed valid after a sign-out](token-outlives-sign-out.md)
+- [A sender with a sign-in token got 503 without the catalog](token-sender-needs-catalog.md)
 - [Three seconds of EIO made intact nodes discard their state](transient-read-error-discards-node.md)
 - [A trial restore could delete the objects of a running cluster](trial-restore-deletes-production-objects.md)
 - [A trial restore deleted the objects of a cluster that was only down](trial-restore-of-unresponsive-cluster.md)

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** An erasure waits only for members, and its rules are deleted when it ends. The node [stores its spool](removed-node-loses-audit-records.md) before it exits.
 
-**Fix.** A removed node stores a record without its text if an erasure of that tenant has completed since. A [paused node](resumed-removed-node-stores-erased-value.md) can still miss that erasure.
+**Fix.** A removed node stores a record without its text if an erasure of that tenant has completed since. A [paused node](resumed-removed-node-stores-erased-value.md) and [others](late-audit-record-stores-erased-value.md) needed further fixes.
 
 **Cost.** Those records lack their URL, body and error, whatever was erased.
 

@@ -1,15 +1,18 @@
-# The repeat of an erasure stays complete if the first is canceled after its end
+# The repeat of an erasure was complete before the first had masked its copies
 
-Status: open
+Status: fixed
 
-**Found by** a review of the [fix for running erasures](running-erasure-ignores-cancel.md). It was shown only in the catalog's state.
+**Found by** a review of the [fix for running erasures](running-erasure-ignores-cancel.md).
 
-**Symptom.** The repeat is `complete`, although alerts and incidents can keep the values that only the first erasure has collected.
+**Symptom.** The repeat was `complete`, while alerts and incidents had the values that only the first erasure had collected. If the first was then canceled, they kept them.
 
-**Cause.** The repeat finds masked rows, and does not wait for the first erasure. A cancel updates only running erasures, and a complete one no longer has the hashes of its attributes.
+**Cause.** The repeat finds masked rows, so it collects nothing, and it did not wait for the first erasure.
 
-**Attempts.** No fix was tried.
+**Fix.** In `deleting_copies`, an erasure waits for each one that began before its own scan ended, and has collected one of its values, until that has masked derived data. It then deletes the parts that this has replaced too.
+Both keys exist meanwhile, so it applies its rules to the matches of the other. Values with a key or a context are compared by their attribute. A cancel during the wait makes it `incomplete`, as before.
+The awaited erasure is always in an earlier phase, so the waits form no cycle.
 
-**Cost.** None: no fix was made.
+**Cost.** A repeat lasts as long as the first is stuck, and its status names that one. `--revoke-snapshots` also revokes the snapshots for which a running erasure of the same rows waits at that time.
+A limited erasure can repeat `deleting_copies` when one of other values in its rows reaches that state.
 
-**Test.** `TestCancelUpdatesARepeatThatHasEnded`, an expected failure.
+**Test.** `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies`, on real processes, which failed without the fix, `TestRepeatAwaitsTheErasureThatHasCollectedItsValues` and `TestErasureAwaitsAnotherOnlyForItsOwnValues`.

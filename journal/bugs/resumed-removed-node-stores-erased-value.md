@@ -1,6 +1,6 @@
-# A paused node that was removed writes an erased value into the audit
+# A paused node that was removed wrote an erased value into the audit
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** The [fix for a restarted node](removed-node-stores-erased-value.md) trusts a catalog state of any age. `followFeed` ends with the first response that has the removal, and `CheckRedactionRules` needs no lease from then on.
 
-**Attempts.** No fix was tried.
+**Fix.** A removed node fetches the catalog up to the leader's index before each batch of records. The timeout of the batch starts before that, so a pause after the check ends it.
 
-**Cost.** None: no fix was made.
+**Cost.** A removed node that no longer reaches the catalog exits without storing its spool.
 
-**Test.** `TestRemovedNodeConfirmsNoStateThatLacksAnErasure`, an expected failure, shows the cause.
+**Test.** `TestRemovedNodeConfirmsNoStateThatLacksAnErasure`, which failed without the fix.

@@ -8,9 +8,9 @@ Status: limit
 
 **Cause.** Only the catalog has the sign-outs, so that node cannot tell this token from a valid one.
 
-**Fix.** It answers every token with 503, except for `/metrics` and `admin status`, `init`, `declare-lost` and `recover`. Those exist for that state, and refusing them would lock
+**Fix.** Unless [a shard's majority](token-sender-needs-catalog.md) confirms its sign-outs, it answers every token with 503, except for `/metrics` and `admin status`, `init`, `declare-lost` and `recover`. Those exist for that state, and refusing them would lock
 a signed-in operator out for ever if the nodes with the sign-outs are lost.
 
-**Cost.** Without the catalog, a sender with a user's token gets 503. API keys are unaffected.
+**Cost.** Such a node answers valid tokens with 503 too. API keys are unaffected.
 
 **Test.** `TestNodeWithStaleCatalogRefusesARevokedToken`, which failed without the fix, and has the expected failure.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** An erasure looked for [canceled ones](repeated-erasure-forgets-canceled-matches.md) only at its start.
 
-**Fix.** A cancel updates the running erasures of its rows. One that [has ended](repeat-ends-before-cancel.md) is not updated.
+**Fix.** A cancel updates the running erasures of its rows. A repeat [does not end](repeat-ends-before-cancel.md) before the first has masked its copies.
 
 **Cost.** A limited erasure that has scanned its rows before the cancel of one with matches is `incomplete`, whatever its rules are, and even if derived data keeps no match.
 

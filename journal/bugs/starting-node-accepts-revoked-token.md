@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A request with a token first waits until the node's catalog is current, as the read of a snapshot does. Under a read lease that needs no message.
 
-**Cost.** A token is verified twice. Without the catalog, a request with a token gets 503, [except those of a recovery](revoked-token-works-without-catalog.md).
+**Cost.** A token is verified twice. Without the catalog and [any shard](token-sender-needs-catalog.md), a request with a token gets 503, [except those of a recovery](revoked-token-works-without-catalog.md).
 
 **Test.** `TestNodeWithStaleCatalogRefusesARevokedToken`, which failed without the fix.

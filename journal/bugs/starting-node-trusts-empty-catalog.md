@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** Those requests confirm the catalog before they read the version. Audit records get the tenant's rules again when they are stored, which waits until the node has registered and holds a read lease, since
 a node that is cut off can lack a newer rule too. Until then the spool lacks their text.
 
-**Cost.** Audit records are masked twice. They are not stored during an outage of the catalog, and if their node stops before that ends, those of tenants lose their text.
+**Cost.** Audit records are masked twice. They are not stored during an outage of the catalog, and if their node stops before that ends, [some lose their text](stop-without-catalog-loses-audit-text.md).
 
 **Test.** `TestNodeWithoutTheCatalogDropsNoRequestAndStoresNoUnmaskedText` and `TestIsolatedNodeSpoolsNoAuditText`, which failed without the fix.

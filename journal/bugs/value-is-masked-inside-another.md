@@ -16,6 +16,9 @@ The first form of the fix missed values after octal and quoted-printable escapes
 The second took any two digits after `=`, as in `order_id=12345678`, for quoted-printable text, and knew neither scripts without case nor escaped letters. A third tester found that.
 The neighbors are now decoded, and `=` starts an escape only where no number or word resembles it.
 
+**Why 0.5.0's `complete` cannot return.** Two stores with the row `k.ravi@example.com` and the same erasure are identical, whether that is a key with the value or another person's address.
+A mask destroys unselected data in one of them, and `complete` without a mask is false in the other. Only `incomplete` is right in both. `--pattern '(?i)\QVALUE\E'` states the first meaning.
+
 **Test.** `TestValueIsNotMaskedInsideAnotherValue`, `TestValueIsMaskedAfterAnyEscapeOrDialingPrefix`, `TestDigitsAfterAnOperatorAreNoEscape`, `TestWordOfAnyScriptOrEscapingContinuesAValue`
 and `TestAddressInsideALongerOneIsKeptAndReported`, seen to fail. `TestNameThatEndsWithAValueIsKept` is an expected failure.
 

@@ -1,12 +1,10 @@
 package control
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
@@ -35,9 +33,8 @@ func TestRemovedNodeConfirmsNoStateThatLacksAnErasure(t *testing.T) {
 	erasure := catalog.Erasure{ID: 1, Selector: catalog.Selector{Tenant: "tenant", Times: model.AllTime}}
 	commitWithRetries(catalog.Command{Erasure: &catalog.ErasureCommand{Begin: &erasure}},
 		func() bool { return len(node.state.ListErasures()) > 0 })
-	var violation error
-	if resumed.CheckRedactionRules() == nil && len(resumed.state.ListErasures()) == 0 {
-		violation = errors.New("a removed node has confirmed a state that lacks a later erasure")
+	waittest.WaitForSuccess(t, time.Minute, func() error { return resumed.CheckRedactionRules(t.Context()) })
+	if len(resumed.state.ListErasures()) == 0 {
+		t.Error("a removed node has confirmed a state that lacks a later erasure")
 	}
-	knownbugtest.ExpectFailure(t, "resumed_removed_node_stores_erased_value", violation)
 }
