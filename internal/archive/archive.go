@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -38,6 +39,7 @@ type Store interface {
 	Put(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error)
 	ReadFile(ctx context.Context, part *catalog.Part) ([]byte, error)
 	DeleteObject(ctx context.Context, id model.CopyID) error
+	IsLost(ctx context.Context, part *catalog.Part) bool
 }
 
 // Options configures an Archive.
@@ -177,8 +179,9 @@ func (a *Archive) deleteExpiredParts(ctx context.Context) error {
 	var readError error
 	for _, garbage := range expiredFiles {
 		parts, err := a.ListParts(ctx, garbage.Manifest)
-		if err != nil { // A lost or corrupt file must not keep the objects of the others.
-			readError = cmp.Or(readError, err)
+		// After the accepted loss of the file, its objects are unlisted, and a sweep deletes them.
+		if err != nil && !a.options.Store.IsLost(ctx, garbage.Manifest) { // It must not keep the objects of the others.
+			readError = cmp.Or(readError, fmt.Errorf("read an expired manifest file; restore it, or accept its loss: %w", err))
 			continue
 		}
 		deletions, _ := admission.NewGroup(ctx)

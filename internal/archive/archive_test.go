@@ -102,6 +102,11 @@ func (m *memoryCluster) ReadFile(_ context.Context, part *catalog.Part) ([]byte,
 	return m.objects[part.Locations[0].Copy], nil
 }
 
+// IsLost takes the loss of each missing object for accepted.
+func (m *memoryCluster) IsLost(_ context.Context, part *catalog.Part) bool {
+	return m.objects[part.Locations[0].Copy] == nil
+}
+
 func (m *memoryCluster) DeleteObject(_ context.Context, id model.CopyID) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

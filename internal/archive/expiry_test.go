@@ -129,6 +129,17 @@ func TestDamagedManifestDoesNotStopTheExpiryOfOthers(t *testing.T) {
 	}
 }
 
+func TestExpiredManifestLeavesTheGarbageOnceItsLossIsAccepted(t *testing.T) {
+	cluster := newMemoryCluster(t)
+	cluster.archiveDays(t, 30)
+	cluster.expireParts(t, model.Day)
+	delete(cluster.objects, cluster.state.ListGarbage()[0].Copy)
+	requireSuccess(t, New(Options{Catalog: cluster, Store: cluster}).deleteExpiredParts(t.Context()))
+	if garbage := cluster.state.ListGarbage(); len(garbage) != 1 || garbage[0].Manifest != nil {
+		t.Errorf("garbage=%+v, expected an ordinary object, which the planner deletes", garbage)
+	}
+}
+
 func TestManifestOfAllSignalsIsSplitWhenOneExpires(t *testing.T) {
 	const partsPerSignal = 144
 	cluster := newMemoryCluster(t)

@@ -86,6 +86,9 @@ func (s *Service) hasForeignObject(ctx context.Context, backupFile file) (bool, 
 		if err != nil {
 			return false, err
 		}
+		if archivedParts == nil {
+			archivedParts = selectListableParts(state, manifest, parts)
+		}
 		for index := range archivedParts {
 			delete(isUnknown, bucket.GetObjectID(&archivedParts[index]))
 		}
@@ -98,6 +101,19 @@ func (s *Service) hasForeignObject(ctx context.Context, backupFile file) (bool, 
 		return false, err
 	}
 	return s.hasAnyObject(ctx, isUnknown)
+}
+
+// selectListableParts returns those of parts that an unreadable manifest file of this catalog can list. It is reserved
+// after their objects.
+func selectListableParts(state *catalog.State, manifest *catalog.Part, parts []catalog.Part) []catalog.Part {
+	return slices.DeleteFunc(slices.Clone(parts), func(entry catalog.Part) bool {
+		id := bucket.GetObjectID(&entry)
+		return id >= bucket.GetObjectID(manifest) || !state.IsCopyIssued(id) ||
+			!slices.ContainsFunc(manifest.Segments, func(segment model.Segment) bool {
+				rows := catalog.Selector{Tenant: segment.Tenant, Signals: []model.Signal{segment.Signal}, Times: segment.Times}
+				return rows.Matches(&entry)
+			})
+	})
 }
 
 // separateForeignFile moves the newest of ownFiles that hasForeignObject to the end of abandonedFiles, if it follows

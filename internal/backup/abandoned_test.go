@@ -228,6 +228,19 @@ func TestStaleReadOfAManifestFileAbandonsNoBackup(t *testing.T) {
 	}
 }
 
+func TestLostManifestFileAbandonsNoBackup(t *testing.T) {
+	objects, _ := startObjectStoreWithStaleAnswer(t, false)
+	c := newTestCluster(t, objects, 1)
+	c.addObjects(t, 1, 2)
+	requireSuccess(t, c.Write(t.Context()))
+	c.archivePart(t, 1)
+	requireSuccess(t, objects.Delete(t.Context(), c.getManifestKey()))
+	requireSuccess(t, New(c, objects, c.checkBucket).Write(t.Context()))
+	if files, _, err := c.listFiles(t.Context(), abandonedKeyPrefix); err != nil || len(files) > 0 {
+		t.Errorf("abandoned_files=%v, error=%v, expected none", files, err)
+	}
+}
+
 func TestStaleListingReleasesNoObjectOfAnAbandonedBackup(t *testing.T) {
 	objects, hideKeyOnce := startObjectStoreWithStaleAnswer(t, true)
 	original, oldCopy := newTestCluster(t, objects, 1), newTestCluster(t, objects, 1)

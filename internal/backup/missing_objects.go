@@ -18,6 +18,8 @@ const (
 	defaultLookupLimit = 16384
 	// backupLookupDivisor reduces it for a cluster's own backup, because that cluster's scrub verifies each object.
 	backupLookupDivisor = 64
+	// lookupsPerManifest is the number of lookups for which a check reads one manifest file.
+	lookupsPerManifest = 64
 )
 
 // listMissingObjects returns the parts whose object the bucket lacks. Each of parts must have one.
@@ -48,11 +50,36 @@ func sampleObjects(parts []*catalog.Part, limit int) []*catalog.Part {
 	return parts[:limit]
 }
 
+// sampleArchivedParts returns up to limit of the parts that some of the manifest files among parts list.
+func (s *Service) sampleArchivedParts(ctx context.Context, parts []*catalog.Part, limit int) ([]*catalog.Part, error) {
+	manifests := slices.DeleteFunc(slices.Clone(parts), func(entry *catalog.Part) bool { return entry.Kind != catalog.Manifest })
+	manifests = sampleObjects(manifests, (limit+lookupsPerManifest-1)/lookupsPerManifest)
+	samples := make([][]*catalog.Part, len(manifests))
+	err := admission.ForEach(ctx, len(manifests), lookupConcurrency, func(ctx context.Context, index int) error {
+		// The read of a missing file would take the retry timeout.
+		exists, err := s.objects.HasObject(ctx, bucket.GetObjectKey(bucket.GetObjectID(manifests[index])), 0)
+		if err != nil || !exists {
+			return err
+		}
+		listedParts, err := s.readManifest(ctx, manifests[index])
+		for _, entry := range listedParts {
+			samples[index] = append(samples[index], new(entry))
+		}
+		samples[index] = sampleObjects(samples[index], limit/len(manifests))
+		return err
+	})
+	return slices.Concat(samples...), err
+}
+
 // checkObjects fails if the bucket lacks an object of a backup of clusterID, unless the operator has accepted that.
 func (s *Service) checkObjects(
 	ctx context.Context, clusterID uint64, parts []*catalog.Part, limit int, remedy string,
 ) error {
-	parts = sampleObjects(parts, limit)
+	archivedParts, err := s.sampleArchivedParts(ctx, parts, limit)
+	if err != nil {
+		return err
+	}
+	parts = append(sampleObjects(parts, limit), archivedParts...)
 	missing, err := s.listMissingObjects(ctx, parts)
 	if err != nil || len(missing) == 0 {
 		return err

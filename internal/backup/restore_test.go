@@ -183,3 +183,24 @@ func TestErasureKnowsThatARestoreHasDroppedTheValuesOfAnEarlierOne(t *testing.T)
 		}
 	}
 }
+
+func TestRestoreAndBackupCheckTheObjectsOfManifestFiles(t *testing.T) {
+	objects := startReliableObjectStore(t)
+	original, restored := newTestCluster(t, objects, 1), newTestCluster(t, objects, 2)
+	original.lookupLimit, restored.lookupLimit = defaultLookupLimit, defaultLookupLimit
+	original.addObjects(t, 1, 2)
+	original.archivePart(t, 1)
+	requireSuccess(t, original.Write(t.Context()))
+	parts, key := original.state.ListParts((*catalog.Part).IsLive), bucket.GetObjectKey(1)
+	requireSuccess(t, original.checkOwnObjects(t.Context(), parts))
+	requireSuccess(t, objects.Delete(t.Context(), key))
+	_, restoreError := restored.Restore(t.Context(), "")
+	for _, err := range []error{original.checkOwnObjects(t.Context(), parts), restoreError} {
+		if !model.HasCode(err, model.CodeUnavailable) || !strings.Contains(err.Error(), key) {
+			t.Errorf("error=%v, expected code=%s with key=%s", err, model.CodeUnavailable, key)
+		}
+	}
+	requireSuccess(t, objects.Put(t.Context(), key, []byte("part")))
+	_, err := restored.Restore(t.Context(), "")
+	requireSuccess(t, err)
+}

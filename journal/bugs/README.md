@@ -520,6 +520,8 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Long series exceeded the budget in flushes and merges](long-series-exceed-memory-budget.md)
 - [A long service name stalled the catalog](long-service-name-stalls-catalog.md)
 - [The lookup index kept the hashes of expired rows for 23 days](lookup-index-keeps-expired-hashes.md)
+- [A lost manifest file that had expired blocked every erasure](lost-expired-manifest-blocks-erasures.md)
+- [A lost manifest file was reported as a start from old directories](lost-manifest-is-a-rollback.md)
 - [Lost nodes deleted objects that the survivors listed](lost-nodes-delete-objects.md)
 - [A lost object stopped an erasure for ever](lost-object-blocks-erasure.md)
 - [One batch with many services stopped all flushes](many-services-stop-all-flushes.md)
@@ -687,6 +689,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A replacement that restarted was ready before its repair](restarted-replacement-is-ready.md)
 - [A restarted survivor followed the catalog of the fenced nodes](restarted-survivor-follows-fenced-nodes.md)
 - [A limited erasure left values in recorded series after a restart](restarted-worker-leaves-recorded-series.md)
+- [A restore and a backup checked no object of a manifest file](restore-checks-no-archived-object.md)
 - [After a restore, a repeated log line was taken for a resend](restore-drops-repeated-log-line.md)
 - [A restore from before an erasure returned its values without a notice](restore-forgets-erasure.md)
 - [A restore adopted a backup whose objects the bucket lacked](restore-ignores-missing-objects.md)
