@@ -41,6 +41,8 @@ type alert struct {
 	Delay           time.Duration   `cbor:",omitempty"` // The group's wait for data at FiredAt.
 	// ResolutionDueAt is the wall time before which Alertmanager does not get the resolution. See setDelays.
 	ResolutionDueAt int64 `cbor:",omitempty"`
+	// PostedTime is that of the last transition of its labels that Alertmanager has, while the group has a Backlog.
+	PostedTime int64 `cbor:",omitempty"`
 	// TrueUntil is the query time through which an expiryProjection has shown the condition to be true.
 	TrueUntil int64 `cbor:",omitempty"`
 	// Fingerprints has that of the labels of its last true evaluation, and then those of its earlier labels.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,12 +40,22 @@ type Delivery struct {
 	getTime  func() time.Time
 	// annotations has the last result of annotate by alertHistory.key. It replaces that of a failed call.
 	annotations map[string]map[string]string
-	// postedTimes has the time of the last transition that Alertmanager got of each alert, while others are behind.
-	postedTimes map[string]int64
 	hasFailed   bool
+	// canReplay needs a caller of Send that follows the returned delay.
+	canReplay       bool
+	replayStartTime time.Time // Zero outside a replay.
 
 	mutex     sync.Mutex
 	delivered deliveryTimes // Each destination has all transitions through its time.
+	// posted has the last transition that Alertmanager got of each alertHistory.key. It can be later than delivered.
+	posted map[string]postedTransition
+}
+
+type postedTransition struct {
+	timeMillis int64
+	// Until groupWaitEnd, Alertmanager can be waiting to notify of the labels. It got their firing shift after its time.
+	groupWaitEnd time.Time
+	shift        time.Duration
 }
 
 // NewDelivery returns a Delivery to the Alertmanagers.
@@ -53,7 +64,7 @@ func (s *Service) NewDelivery(tenant string, annotate Annotator) *Delivery {
 	post := func(ctx context.Context, tenant string, alerts []Notification) error {
 		return queues.postAlerts(ctx, s.convertNotifications(tenant, alerts))
 	}
-	return &Delivery{tenant: tenant, annotate: annotate, post: post, getTime: s.getTime}
+	return &Delivery{tenant: tenant, annotate: annotate, post: post, getTime: s.getTime, posted: map[string]postedTransition{}}
 }
 
 // advanceDelivered raises the delivered times to those of minimum, and returns them.
@@ -68,7 +79,7 @@ func (d *Delivery) advanceDelivered(minimum deliveryTimes) deliveryTimes {
 func (d *Delivery) getDelivered() deliveryTimes { return d.advanceDelivered(deliveryTimes{}) }
 
 // Send takes all episodes that are known at stateTime, and returns the delay before the next call. It sends the next
-// undelivered transition of each label set, or else repeats the last. An alert's own annotations take precedence.
+// undelivered transition of a label set, or else repeats the last. An alert's own annotations take precedence.
 func (d *Delivery) Send(ctx context.Context, episodes []Notification, stateTime time.Time) time.Duration {
 	histories := listHistories(episodes)
 	if len(histories) == 0 {
@@ -78,17 +89,14 @@ func (d *Delivery) Send(ctx context.Context, episodes []Notification, stateTime 
 	if annotationErr == nil {
 		d.advanceDelivered(deliveryTimes{Annotator: stateTime.UnixMilli()})
 	}
-	hasMore, firstDeferredTime, postErr := d.postNextTransitions(ctx, histories)
-	if postErr == nil && !hasMore {
-		if firstDeferredTime > stateTime.UnixMilli() {
-			d.postedTimes = nil
-		}
+	nextDelay, firstDeferredTime, postErr := d.postNextTransitions(ctx, histories)
+	if postErr == nil && nextDelay == 0 {
 		d.advanceDelivered(deliveryTimes{Alertmanager: min(stateTime.UnixMilli(), firstDeferredTime-1)})
 	}
 	isFirstFailure := (annotationErr != nil || postErr != nil) && !d.hasFailed
 	switch d.hasFailed = annotationErr != nil || postErr != nil; {
-	case hasMore && postErr == nil:
-		return transitionInterval
+	case nextDelay > 0 && postErr == nil:
+		return nextDelay
 	case isPending || isFirstFailure || findBacklog(episodes, d.getDelivered()) != deliveryTimes{}:
 		return pendingResendInterval
 	default:
@@ -120,32 +128,102 @@ func (d *Delivery) annotateHistories(ctx context.Context, histories []alertHisto
 	return isPending, nil
 }
 
-// postNextTransitions posts one notification for each of histories, and reports whether any has a later one. In place of
-// a resolution that is not due, it repeats the firing. firstDeferredTime is the earliest of those, or math.MaxInt64.
+// postNextTransitions posts at most one notification for each of histories, and returns a positive nextDelay if a
+// transition waits for the next call. In place of a resolution that waits, it repeats the firing. firstDeferredTime is
+// the earliest of the resolutions that are not due, and that no other transition waits for, or math.MaxInt64.
 func (d *Delivery) postNextTransitions(
 	ctx context.Context, histories []alertHistory,
-) (hasMore bool, firstDeferredTime int64, err error) {
+) (nextDelay time.Duration, firstDeferredTime int64, err error) {
 	defer admission.RecoverPanic(&err)
-	firstDeferredTime = math.MaxInt64
-	alerts, postedTimes := make([]Notification, len(histories)), make(map[string]int64, len(histories))
-	deliveredTime := d.getDelivered().Alertmanager
-	for index, history := range histories {
-		postedTime := max(deliveredTime, d.postedTimes[history.key])
-		remaining := history.listTransitionsAfter(postedTime)
-		if next := remaining[0]; !next.EndsAt.IsZero() && next.getTransitionTime() > postedTime &&
-			next.resolutionDueAt != 0 && d.getTime().UnixMilli() < next.resolutionDueAt {
-			firstDeferredTime, next.EndsAt = min(firstDeferredTime, next.getTransitionTime()), time.Time{}
-			remaining = []Notification{next}
+	now, posted := d.getTime(), d.listPostedTransitions(histories)
+	pending := listPendingTransitions(histories, posted)
+	isNew := make([]bool, len(histories))
+	for _, current := range d.chooseTransitions(pending, now) {
+		if index := current.historyIndex; !current.isDeferred(now) {
+			next := histories[index].listTransitionsAfter(posted[index].timeMillis)[0]
+			isNew[index], posted[index].timeMillis = true, next.getTransitionTime()
+			if d.canReplay && current.startsGroupWait(now) && now.After(posted[index].groupWaitEnd) {
+				posted[index].groupWaitEnd, posted[index].shift = now.Add(firstFlushDelay), now.Sub(next.StartsAt)
+			}
 		}
-		hasMore, postedTimes[history.key] = hasMore || len(remaining) > 1, remaining[0].getTransitionTime()
-		alerts[index], alerts[index].Annotations = remaining[0], map[string]string{}
-		alerts[index].isRepeated = remaining[0].getTransitionTime() <= postedTime
-		maps.Copy(alerts[index].Annotations, d.annotations[history.key])
-		maps.Copy(alerts[index].Annotations, remaining[0].Annotations)
 	}
-	err = d.post(ctx, d.tenant, alerts)
+	firstDeferredTime = math.MaxInt64
+	pending = listPendingTransitions(histories, posted)
+	for _, current := range pending {
+		if current.isDeferred(now) && (!d.canReplay || !current.awaitsFirstFlush(now)) {
+			firstDeferredTime = min(firstDeferredTime, current.endMillis)
+		} else {
+			nextDelay = transitionInterval
+		}
+	}
+	if nextDelay > 0 && d.isReplaying(now) && slices.Contains(isNew, true) && !slices.ContainsFunc(
+		d.chooseTransitions(pending, now), func(next pendingTransition) bool { return isNew[next.historyIndex] }) {
+		nextDelay = replayInterval
+	}
+	var alerts []Notification
+	postedByKey := make(map[string]postedTransition, len(histories))
+	for index, history := range histories {
+		postedByKey[history.key] = posted[index]
+		if alert, exists := history.findTransitionAt(posted[index].timeMillis); exists {
+			annotations := map[string]string{}
+			maps.Copy(annotations, d.annotations[history.key])
+			maps.Copy(annotations, alert.Annotations)
+			alert.Annotations, alert.isRepeated = annotations, !isNew[index]
+			alerts = append(alerts, alert)
+		}
+	}
+	if len(alerts) > 0 {
+		err = d.post(ctx, d.tenant, alerts)
+	}
 	if err == nil {
-		d.postedTimes = postedTimes
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if d.posted = postedByKey; nextDelay == 0 {
+			d.replayStartTime = time.Time{}
+		}
 	}
-	return hasMore, firstDeferredTime, err
+	return nextDelay, firstDeferredTime, err
+}
+
+// listPostedTransitions returns the progress of each of histories.
+func (d *Delivery) listPostedTransitions(histories []alertHistory) []postedTransition {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	posted := make([]postedTransition, len(histories))
+	for index, history := range histories {
+		posted[index] = d.posted[history.key]
+		posted[index].timeMillis = max(posted[index].timeMillis, d.delivered.Alertmanager)
+	}
+	return posted
+}
+
+// storeProgress sets the Backlog of state, which is not yet committed, and the PostedTime of its alerts.
+func (d *Delivery) storeProgress(state *groupState) {
+	state.Backlog = findBacklog(state.listNotifications(), d.getDelivered())
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for ruleIndex := range state.Rules {
+		alerts := slices.Clone(state.Rules[ruleIndex].Alerts) // A rule that has failed shares them with the last state.
+		for index := range alerts {
+			current := &alerts[index]
+			if current.PostedTime = 0; max(current.FiredAt, current.ResolvedAt) > state.getDelivered().Alertmanager {
+				current.PostedTime = d.posted[formatHistoryKey(current.Labels)].timeMillis
+			}
+		}
+		state.Rules[ruleIndex].Alerts = alerts
+	}
+}
+
+// loadProgress continues the delivery of the owner that has committed state.
+func (d *Delivery) loadProgress(state *groupState) {
+	d.advanceDelivered(state.getDelivered())
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, rule := range state.Rules {
+		for _, current := range rule.Alerts {
+			if key := formatHistoryKey(current.Labels); current.PostedTime > d.posted[key].timeMillis {
+				d.posted[key] = postedTransition{timeMillis: current.PostedTime}
+			}
+		}
+	}
 }

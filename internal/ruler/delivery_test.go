@@ -16,6 +16,7 @@ func TestStalledAnnotatorDelaysANotificationOnlyByItsTimeout(t *testing.T) {
 		var isStalled bool
 		var actual map[string]string
 		delivery := Delivery{
+			getTime: time.Now,
 			post: func(_ context.Context, _ string, alerts []Notification) error {
 				actual = alerts[0].Annotations
 				return nil
@@ -76,7 +77,9 @@ func newTestDelivery() (_ *Delivery, annotator, alertmanager *destination) {
 	annotate := func(ctx context.Context, tenant string, alerts []Notification) ([]map[string]string, bool, error) {
 		return make([]map[string]string, len(alerts)), false, annotator.receiveAlerts(ctx, tenant, alerts)
 	}
-	return &Delivery{post: alertmanager.receiveAlerts, annotate: annotate}, annotator, alertmanager
+	return &Delivery{
+		post: alertmanager.receiveAlerts, annotate: annotate, getTime: time.Now, posted: map[string]postedTransition{},
+	}, annotator, alertmanager
 }
 
 func TestEachTransitionIsDeliveredInOrder(t *testing.T) {
@@ -104,7 +107,7 @@ func TestNextOwnerDeliversOnlyWhatADestinationLacks(t *testing.T) {
 			delivery.Send(t.Context(), episodes, convertMillis(3))
 		}
 		state := groupState{Time: 3, Backlog: findBacklog(episodes, delivery.getDelivered())}
-		next := &Delivery{post: delivery.post, annotate: delivery.annotate, delivered: state.getDelivered()}
+		next := &Delivery{post: delivery.post, annotate: delivery.annotate, getTime: time.Now, delivered: state.getDelivered()}
 		failing.err, healthy.calls = nil, nil
 		next.Send(t.Context(), episodes, convertMillis(3))
 		next.Send(t.Context(), episodes, convertMillis(3))

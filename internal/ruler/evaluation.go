@@ -35,8 +35,9 @@ type evaluation struct {
 	canRetry  bool
 	freeBytes int64
 	// laterBytes is the part of freeBytes that the previous results of the rules after the current one have taken.
-	laterBytes int64
-	delivered  deliveryTimes
+	laterBytes  int64
+	delivered   deliveryTimes
+	isUnshifted bool // It disables setDelays.
 
 	editedAlerts map[string]alert // The result of listEditedAlerts.
 

@@ -70,3 +70,14 @@ func TestResolutionInACatchUpKeepsTheDelayOfItsFiring(t *testing.T) {
 	}
 	alertmanager.expectCalls(t, "[a+1000 b+1000 c-71000]", "[a-71000 b+1000 c-71000]", "[a+150000 b+1000 c-71000]")
 }
+
+func TestAlertsAreNotShiftedBeforeFinalization(t *testing.T) {
+	service := &Service{options: Options{Config: config.Rules{MaxWait: 150 * time.Second}}}
+	for canRollBack, expectedDelay := range map[bool]time.Duration{true: 0, false: time.Minute} {
+		e := &evaluation{Service: service, time: time.Unix(1e9, 0), isUnshifted: canRollBack}
+		alerts := []alert{{FiredAt: e.time.UnixMilli()}}
+		if e.setDelays(alerts, e.time.Add(time.Minute)); alerts[0].Delay != expectedDelay {
+			t.Errorf("can_roll_back=%v gives delay=%s, expected %s", canRollBack, alerts[0].Delay, expectedDelay)
+		}
+	}
+}

@@ -38,6 +38,10 @@ type alertHistory struct {
 	transitions []Notification
 }
 
+func formatHistoryKey(alertLabels map[string]string) string {
+	return labels.FromMap(alertLabels).String()
+}
+
 // listHistories identifies an alert by its labels, as Alertmanager does. It joins the episodes of several rules that
 // overlap, so that an alert resolves only with the last.
 func listHistories(episodes []Notification) (histories []alertHistory) {
@@ -45,7 +49,7 @@ func listHistories(episodes []Notification) (histories []alertHistory) {
 	for _, episode := range slices.SortedStableFunc(slices.Values(episodes), func(a, b Notification) int {
 		return a.StartsAt.Compare(b.StartsAt)
 	}) {
-		key := labels.FromMap(episode.Labels).String()
+		key := formatHistoryKey(episode.Labels)
 		earlier := byKey[key]
 		if len(earlier) == 0 {
 			byKey[key] = []Notification{episode}
@@ -81,6 +85,16 @@ func (h alertHistory) listTransitionsAfter(timeMillis int64) []Notification {
 		remaining = remaining[1:]
 	}
 	return remaining
+}
+
+// findTransitionAt returns the last that is not after timeMillis.
+func (h alertHistory) findTransitionAt(timeMillis int64) (_ Notification, exists bool) {
+	for _, current := range slices.Backward(h.transitions) {
+		if current.getTransitionTime() <= timeMillis {
+			return current, true
+		}
+	}
+	return Notification{}, false
 }
 
 // findBacklog returns the groupState.Backlog of episodes.
@@ -156,8 +170,9 @@ func (r *runner) sendAlerts(ctx context.Context) {
 		current, last := r.group.Load(), r.progress.Load()
 		if delay = ResendInterval; last.state != nil && !last.state.isFinal() &&
 			r.getTime().Sub(last.advancedAt) < current.Interval+maxBacklog {
+			r.delivery.canReplay = !r.canRollBack()
 			delay = r.delivery.Send(ctx, last.state.listNotifications(), convertMillis(last.state.Time))
-			if admission.Sleep(ctx, transitionInterval) != nil {
+			if admission.Sleep(ctx, min(delay, transitionInterval)) != nil {
 				return
 			}
 		}

@@ -23,7 +23,8 @@ func TestPanicOverStoredRulesSuspendsTheirGroups(t *testing.T) {
 
 func TestPanicOfNotificationLeavesItUndelivered(t *testing.T) {
 	delivery := Delivery{
-		post: func(context.Context, string, []Notification) error { panic("injected") },
+		getTime: time.Now,
+		post:    func(context.Context, string, []Notification) error { panic("injected") },
 		annotate: func(context.Context, string, []Notification) ([]map[string]string, bool, error) {
 			return []map[string]string{nil}, false, nil
 		},

@@ -214,10 +214,10 @@ func (r *runner) evaluate(ctx context.Context, e *evaluation) (*groupState, erro
 	e.freeBytes = min(maxGroupBytes, max(r.options.MemoryBytes-r.tenant.resultBytes, 0)+ownBytes)
 	r.mutex.Unlock()
 	e.canRetry = r.failingSince.IsZero() || time.Since(r.failingSince) < retryTimeout
-	e.delivered = r.delivery.getDelivered()
+	e.delivered, e.isUnshifted = r.delivery.getDelivered(), r.canRollBack()
 	state, err := e.computeState(ctx, previous)
 	if err == nil {
-		state.Backlog = findBacklog(state.listNotifications(), r.delivery.getDelivered())
+		r.delivery.storeProgress(state)
 		r.failingSince = time.Time{}
 	} else if r.failingSince.IsZero() {
 		r.failingSince = startTime
@@ -247,7 +247,7 @@ func (r *runner) loadState(ctx context.Context, current *group) error {
 		return err
 	}
 	r.cursor = record.Cursor
-	r.delivery.advanceDelivered(state.getDelivered())
+	r.delivery.loadProgress(state)
 	if err := r.publishState(ctx, current, state, true); err != nil {
 		return err
 	}

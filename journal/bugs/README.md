@@ -9,7 +9,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An alert that outlasted its inhibition does not page in a catch-up](catch-up-loses-page-after-inhibition.md)
 - [An alert that was always inhibited pages in a catch-up](catch-up-pages-inhibited-alert.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
-- [A deletion or failover during a deferred resolution repeats pages](deferred-resolution-repeats-pages.md)
 - [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [An instant query omits a lone sample that a range query shows](instant-query-omits-lone-sample.md)
@@ -94,6 +93,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
 - [A revoked token can recover a cluster that has no catalog](revoked-token-works-without-catalog.md)
+- [A rule on `up` of a service without metrics ran 2 minutes behind](rule-waits-for-metrics-never-sent.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
 - [Slow clocks at `admin init` admit records past retention (open)](slow-clocks-at-creation-admit-old-records.md)
@@ -234,6 +234,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A node that was declared lost deleted the only copy of batches](declared-lost-node-deletes-only-copy.md)
 - [One coverage read took twice a node's memory](declared-services-exhaust-memory.md)
 - [The default of a copied label made an erasure incomplete](default-label-makes-erasure-incomplete.md)
+- [A deletion or failover during a deferred resolution repeated pages](deferred-resolution-repeats-pages.md)
 - [A degraded node masked its audit records without an acknowledged rule](degraded-node-audits-without-new-rule.md)
 - [A delayed verification stopped the original of a copied cluster](delayed-verification-stops-original.md)
 - [A deleted or corrupt backup was not written again](deleted-backup-not-rewritten.md)
@@ -722,6 +723,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A part that returned doubled resent rows](returned-part-doubles-resent-rows.md)
 - [A returned part of release 0.4.0 doubled resent forwarded logs](returned-part-of-old-release-doubles.md)
 - [The second end of a name made its former instance late](reused-name-makes-former-instance-late.md)
+- [A rollback during a deferred resolution lost pages](rollback-loses-deferred-page.md)
 - [Evicted rollups were rebuilt and evicted again](rollup-eviction-cycle.md)
 - [The end of a rollup eviction lost unflushed rows](rollup-eviction-loses-unflushed.md)
 - [A large rollup gap was never rebuilt](rollup-gap-never-rebuilt.md)
@@ -760,6 +762,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A shard without a quorum failed the reads of all tenants](shard-without-quorum-fails-all-reads.md)
 - [A short alert never paged while its group caught up](short-alert-is-lost-in-catch-up.md)
 - [A bucket outage of 2 s failed a cold read that was under way](short-outage-fails-running-cold-read.md)
+- [An alert that fired in a short stall never paged](short-stall-loses-page.md)
 - [Expired spans discard a baseline of metrics](shortest-retention-cuts-baseline.md)
 - [Sign-in failed with three valid provider settings](sign-in-fails-with-valid-providers.md)
 - [A sign-out revoked nothing on a restarted node, and a restore forgot it](sign-out-is-forgotten.md)

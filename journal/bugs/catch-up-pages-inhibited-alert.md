@@ -2,19 +2,24 @@
 
 Status: open
 
-**Found by** an independent model tester. It is a regression from 0.5.0, which sent only the current state.
+**Found by** an independent model tester. In one group it was a regression from 0.5.0, which sent only the current state.
 
 **Symptom.** A source fires from -10 to 75 s and inhibits a target from 10 to 65 s. One host is late from 0 to 90 s, and the target pages at 92 s. After a stall beyond `max_wait`, it pages about 15 s after the source's resolution.
 
-**Cause.** A post has the next transition of each alert, so the source's resolution goes with the target's firing, whose old start skips `group_wait`. In the second form, the target's
-[resolution is deferred](catch-up-resolves-alert-within-group-wait.md), and the source, which has no delay, resolves at once.
+**Cause.** A post had the next transition of each alert, so the source's resolution went with the target's firing, whose old start skips `group_wait`. In the second form, the target's
+[resolution is deferred](catch-up-resolves-alert-within-group-wait.md), and the source, which has no delay, resolved at once.
 
-**Failed attempt.** A resolution waited for one post if its alert enclosed the episodes of all new firings in that post. On real processes, 0 of 10 targets paged in the first form, against 6 of 10. It was dropped:
+**Fix.** Partial. In the [replay](catch-up-loses-page-after-inhibition.md), a resolution follows the episodes that it encloses, and waits for the default `group_wait` of a deferred one. With a real Alertmanager and its defaults,
+0 of 10 targets page in the first form, and none in the second.
 
-- The store does not know the inhibition rules, so the waiting source also inhibits targets of other groups that have outlasted it. That widens the race that [loses pages](catch-up-loses-page-after-inhibition.md): 12 of 12 were lost, against 10 of 12.
-- One new firing that outlasts the source disables it, and the second form remained.
+**Still open.** Each of these is the price of a page that would be lost otherwise.
 
-Posting all transitions in order of time was rejected without a run: Alertmanager flushes an old firing at once, so every target that starts under a source and outlasts it would lose its page.
-An untried fix replays a tenant's transitions at their original intervals, with one shift. That delays current pages after a catch-up.
+- The source is in another group: 9 of 10 targets page, as before, and 8 of 10 with 0.5.0. With random pairs, 4 of 7 did, against 1 before and 2 with 0.5.0, because the source can resolve in the target's wait of 12 s.
+- The source also fired during the stall, and an earlier alert ends inside it, after the target. The source is then posted after both. This form is new: 1 of 7 random pairs, and 2 of 6 in a group with 40 other episodes.
+- With a short `group_interval`, a second flush meets the deferred target without its source.
 
-**Test.** `TestKnownBugSourceOfInhibitionResolvesBeforeItsTarget` has both forms, as an expected failure.
+**Failed attempt.** A resolution waited for one post if its alert enclosed all new firings in that post. One firing that outlasted the source disabled it, and it lost more pages: 12 of 12 against 10 of 12.
+
+**Cost.** After a stall beyond `max_wait`, the group's transitions can wait 35 s for a recent firing.
+
+**Test.** `TestCatchUpKeepsInhibitions` and `TestSourceOutlastsTheGroupWaitOfADeferredResolution`, seen failing without the replay. `TestKnownBugSourceInAnotherGroupResolvesBeforeItsTarget` is the expected failure.

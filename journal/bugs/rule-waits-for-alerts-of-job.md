@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** [An earlier fix](rule-ignores-first-metrics.md) took the series of alerts for metrics of that job.
 - **Fix.** `ALERTS` and `ALERTS_FOR_STATE` are exempt.
 - **Test.** `TestRuleWaitsForTheFirstMetricsOfARunningService`.
-- **Cost.** None. A group that selects another metric of such a job, such as `up`, still waits at each evaluation, because its first points can be late.
+- **Cost.** None. A group that selects another metric of such a job, except `up`, [still waits](rule-waits-for-metrics-never-sent.md) at each evaluation.
