@@ -152,10 +152,18 @@ func (w *inputWait) checkCoverage(ctx context.Context, result *inputs) (shortfal
 	return time.Duration(queryTime + 1 - coveredTime) // A query includes its own time.
 }
 
+// scrapeMetrics has the names of the series that Prometheus generates for each target.
+var scrapeMetrics = map[string]bool{
+	"up": true, "scrape_duration_seconds": true, "scrape_samples_scraped": true, "scrape_samples_post_metric_relabeling": true,
+	"scrape_series_added": true, "scrape_timeout_seconds": true, "scrape_sample_limit": true, "scrape_body_size_bytes": true,
+}
+
 // lacksFirstMetrics reports whether selector reads the metrics of a job that runs, and has sent only other signals. coverages
-// have no entry for those, unlike for its first logs. The series of alerts come from rules, not from the job.
+// have no entry for those, unlike for its first logs. The job does not send the series of alerts, or those by which a scraper
+// reports on it.
 func lacksFirstMetrics(selector rulefile.Selector, coverages []coverage.Coverage) (isRunning bool) {
-	if name := selector.GetRequiredValue(nameLabel); selector.Signal != model.Metrics || name == alertsMetric || name == activeTimeMetric {
+	if name := selector.GetRequiredValue(nameLabel); selector.Signal != model.Metrics || name == alertsMetric || name == activeTimeMetric ||
+		scrapeMetrics[name] {
 		return false
 	}
 	services := listSelectedServices(selector)

@@ -172,7 +172,8 @@ func TestRuleWaitsForTheFirstMetricsOfARunningService(t *testing.T) {
 	for _, job := range []string{"ledger", "cart", "tax"} {
 		content += fmt.Sprintf("- {name: %s, rules: [{alert: Absent, expr: \"absent(queue_depth{job='%[1]s'})\"}]}\n", job)
 	}
-	putRules(t, store, content+"- {name: alerts, rules: [{record: alert_count, expr: \"count(ALERTS{job='ledger', alertname='Other'})\"}]}\n")
+	putRules(t, store, content+"- {name: alerts, rules: [{record: alert_count, expr: \"count(ALERTS{job='ledger', alertname='Other'})\"}]}\n"+
+		"- {name: scrapes, rules: [{alert: Down, expr: \"up{job='ledger'} == 0\"}]}\n")
 	waittest.WaitUntil(t, waitTimeout, "the groups other than ledger have passed several evaluations", func() bool {
 		groups, err := store.ListRuleGroups(t.Context())
 		evaluatedCount := 0
@@ -183,6 +184,15 @@ func TestRuleWaitsForTheFirstMetricsOfARunningService(t *testing.T) {
 				evaluatedCount++
 			}
 		}
-		return err == nil && evaluatedCount == 3
+		return err == nil && evaluatedCount == 4
 	})
+	groups, err := store.ListRuleGroups(t.Context())
+	requireSuccess(t, err)
+	var violation error
+	if slices.ContainsFunc(groups, func(group client.RuleGroup) bool {
+		return group.Name == "ledger" && group.LastEvaluation.Before(startTime)
+	}) {
+		violation = fmt.Errorf("groups=%+v have one that waits for metrics which its job never sends", groups)
+	}
+	knownbugtest.ExpectFailure(t, "rule_waits_for_metrics_never_sent", violation)
 }
