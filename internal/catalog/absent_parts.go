@@ -73,6 +73,8 @@ type AbsenceCommand struct {
 	// Returned have their objects again. Those with Absence.IsFinal stay absent, unless AcceptsDuplicates is set.
 	Returned          []model.PartID `cbor:",omitempty"`
 	AcceptsDuplicates bool           `cbor:",omitempty"`
+	// UnneededRemovals are the objects of the RemovedRows that no absent part needs.
+	UnneededRemovals []model.CopyID `cbor:",omitempty"`
 	// Compared excludes the other fields.
 	Compared *ComparedPart `cbor:",omitempty"`
 }
@@ -84,6 +86,9 @@ type ComparedPart struct {
 	// Outputs replace the part if ResentRowCount is positive. They have its other rows.
 	ResentRowCount int64  `cbor:",omitempty"`
 	Outputs        []Part `cbor:",omitempty"`
+	// KnownRemovals are the objects of the RemovedRows before the comparison, and Removed is its own, if a part needs that.
+	KnownRemovals []model.CopyID `cbor:",omitempty"`
+	Removed       *RemovedRows   `cbor:",omitempty"`
 }
 
 func (c *contents) updateAbsences(command *AbsenceCommand) error {
@@ -94,6 +99,7 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 	if err != nil {
 		return err
 	}
+	c.deleteRemovedRows(command.UnneededRemovals)
 	var losses []Loss
 	for _, part := range lostParts {
 		if !part.IsAbsent() {
@@ -157,9 +163,10 @@ func (c *contents) returnComparedPart(compared *ComparedPart) error {
 		return model.Errorf(model.CodeInvalidArgument, "part=%d has row_count=%d, not resent_count=%d and output_count=%d",
 			input.ID, countRows(input), compared.ResentRowCount, outputRowCount)
 	}
-	if err := c.validateOutputs(compared.Outputs...); err != nil {
+	if err := cmp.Or(c.validateOutputs(compared.Outputs...), c.checkRemovedRows(compared, &input)); err != nil {
 		return err
 	}
+	c.addRemovedRows(compared.Removed)
 	input.EndEpoch = nextEpoch
 	c.parts.replace(&input)
 	c.recordAbsenceChange(&input)

@@ -127,7 +127,7 @@ func (c *contents) hasCopy(id model.CopyID) bool {
 	_, isUsed := c.parts.copies[id]
 	_, isReserved := c.reservations[id]
 	_, isGarbage := c.garbage[id]
-	return isUsed || isReserved || isGarbage
+	return isUsed || isReserved || isGarbage || c.hasRemovedRows(id)
 }
 
 // GetNextCopyID returns an ID above that of every issued copy.

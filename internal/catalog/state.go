@@ -75,6 +75,7 @@ type scalars struct {
 	LostIndexes    []LostIndex             `cbor:",omitempty"` // An update replaces the slice.
 	ErasedTimes    ErasedTimes             `cbor:",omitempty"` // An update replaces the map.
 	AbsenceChanges []absenceChange         `cbor:",omitempty"`
+	RemovedRows    []RemovedRows           `cbor:",omitempty"` // An update replaces the slice.
 	StagedImport   *stagedImport           `cbor:",omitempty"`
 
 	Redactions map[string]*Redaction `cbor:",omitempty"` // By tenant. An update replaces the map.

@@ -27,7 +27,7 @@ type seriesSearch struct {
 // storedPoint is a stored candidate that equals no searched row.
 type storedPoint struct {
 	unmaskableHash xxh3.Uint128
-	texts          maskableTexts // Nil once it is taken. The rules are applied unless hasErasure is set.
+	unequalRow     // Its texts are nil once it is taken. The rules are applied unless hasErasure is set.
 }
 
 type pointKey struct{ unmaskableHash, textHash xxh3.Uint128 }
@@ -76,7 +76,7 @@ func hashTexts(texts maskableTexts) (sum xxh3.Uint128) {
 	return sum
 }
 
-func (s *seriesSearch) addPoints(rows *block.Block, unmaskableHashes []xxh3.Uint128) {
+func (s *seriesSearch) addPoints(rows *block.Block, unmaskableHashes, rowHashes []xxh3.Uint128) {
 	if rows.RowCount == 0 {
 		return
 	}
@@ -86,13 +86,13 @@ func (s *seriesSearch) addPoints(rows *block.Block, unmaskableHashes []xxh3.Uint
 		texts = listMaskableTexts(rows)
 	}
 	for row, unmaskableHash := range unmaskableHashes {
-		key, point := pointKey{unmaskableHash, hashTexts(maskedTexts[row])}, storedPoint{unmaskableHash, texts[row]}
+		key, point := pointKey{unmaskableHash, hashTexts(maskedTexts[row])}, storedPoint{unmaskableHash, unequalRow{texts[row], rowHashes[row]}}
 		s.pointIndexes[key], s.points = append(s.pointIndexes[key], len(s.points)), append(s.points, point)
 	}
 }
 
 // takePoint removes a point that equals row under the tenant's rules, and reports whether there was one. s can be nil.
-func (s *seriesSearch) takePoint(row int, unmaskableHash xxh3.Uint128) bool {
+func (s *seriesSearch) takePoint(row int, unmaskableHash xxh3.Uint128, used *usedRows) bool {
 	if s == nil || len(s.points) == 0 {
 		return false
 	}
@@ -102,16 +102,17 @@ func (s *seriesSearch) takePoint(row int, unmaskableHash xxh3.Uint128) bool {
 	key := pointKey{unmaskableHash, hashTexts(s.rowTexts[row])}
 	indexes := s.pointIndexes[key]
 	if len(indexes) > 0 {
+		used.addRow(s.rows, s.points[indexes[0]].hash)
 		s.points[indexes[0]].texts, s.pointIndexes[key] = nil, indexes[1:]
 	}
 	return len(indexes) > 0
 }
 
 // moveRemainingPoints gives unequalRows the points that takePoint has left.
-func (s *seriesSearch) moveRemainingPoints(unequalRows map[xxh3.Uint128][]maskableTexts) {
+func (s *seriesSearch) moveRemainingPoints(unequalRows map[xxh3.Uint128][]unequalRow) {
 	for _, point := range s.points {
 		if point.texts != nil {
-			unequalRows[point.unmaskableHash] = append(unequalRows[point.unmaskableHash], point.texts)
+			unequalRows[point.unmaskableHash] = append(unequalRows[point.unmaskableHash], point.unequalRow)
 		}
 	}
 }

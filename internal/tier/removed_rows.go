@@ -1,44 +1,72 @@
 package tier
 
 import (
+	"context"
+	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 // One resent row replaces only one lost row, although several blocks and parts can have its equal. A comparison therefore
-// also searches for the equal rows that earlier comparisons have removed, and removes only the matches beyond those.
+// skips the resent rows that earlier ones have used. The object of a catalog.RemovedRows has their hashes, as ascending
+// little-endian uint64.
 
-// RemovedRows has the rows that the comparison of a returned part has removed.
-type RemovedRows struct {
-	entry *catalog.Part
-	// blockHashes has, for each block with such rows, their results of hashComparedRows in ascending order.
-	blockHashes [][]uint64
+// ErrRemovedRowsLost means that the object of a catalog.RemovedRows is missing or corrupt.
+var ErrRemovedRowsLost = errors.New("the hashes of the resent rows that another returned part has used are lost")
+
+// usedRows is the state of one comparison. A nil value skips and records nothing.
+type usedRows struct {
+	earlierHashes [][]uint64     // Each list ascends.
+	skippedCounts map[uint64]int // Of the current search, by hash.
+	newHashes     []uint64       // Of the current search.
 }
 
-// IsNeeded reports whether the part of r is no longer among absentParts, and can share resends with one of them.
-func (r *RemovedRows) IsNeeded(absentParts []*catalog.Part) bool {
-	return len(r.blockHashes) > 0 && slices.ContainsFunc(absentParts, r.canShareResends) &&
-		!slices.ContainsFunc(absentParts, func(other *catalog.Part) bool { return other.ID == r.entry.ID })
+// hashUsedRow includes the tenant and signal of rows, because the hashes are compared across blocks.
+func hashUsedRow(rows *block.Block, rowHash xxh3.Uint128) uint64 {
+	return rowHash.Lo ^ xxh3.HashStringSeed(rows.Tenant, uint64(rows.Signal))
 }
 
-// canShareResends reports whether one resent row can equal a row of r and a different record of the absent part other.
-// If either part can have the resends of the other, their equal rows are one record.
-func (r *RemovedRows) canShareResends(other *catalog.Part) bool {
-	return r.entry.Times.Overlaps(other.Times) &&
-		r.entry.AllRowsEpoch < other.Absence.ResendEpoch && other.AllRowsEpoch < r.entry.Absence.ResendEpoch
-}
-
-// hashComparedRows includes the tenant and signal, because the hashes are compared across blocks.
-func hashComparedRows(rows *block.Block, returnedPart *catalog.Part) []uint64 {
-	hashes, blockHash := make([]uint64, rows.RowCount), xxh3.HashStringSeed(rows.Tenant, uint64(rows.Signal))
-	for row, hash := range (&rowSearch{RowQuery: RowQuery{returnedPart: returnedPart}}).hashRows(rows) {
-		hashes[row] = hash.Lo ^ blockHash
+// removeUsedRows returns the other stored rows, and their rowHashes.
+func (u *usedRows) removeUsedRows(rows *block.Block, rowHashes []xxh3.Uint128) (*block.Block, []xxh3.Uint128) {
+	if u == nil || len(u.earlierHashes) == 0 {
+		return rows, rowHashes
 	}
-	return hashes
+	hashes := make([]uint64, len(rowHashes))
+	for row, rowHash := range rowHashes {
+		hashes[row] = hashUsedRow(rows, rowHash)
+	}
+	usedCounts := countRemovedRows(hashes, u.earlierHashes)
+	var unusedRows []uint32
+	for row, hash := range hashes {
+		if u.skippedCounts[hash] < usedCounts[hash] {
+			u.skippedCounts[hash]++
+		} else {
+			unusedRows = append(unusedRows, uint32(row))
+		}
+	}
+	return rows.Take(unusedRows), gatherHashes(rowHashes, unusedRows)
+}
+
+// addRow records a stored row that replaces one of rows.
+func (u *usedRows) addRow(rows *block.Block, rowHash xxh3.Uint128) {
+	if u != nil {
+		u.newHashes = append(u.newHashes, hashUsedRow(rows, rowHash))
+	}
+}
+
+// finishSearch makes the next search skip the rows that the current one has used.
+func (u *usedRows) finishSearch() {
+	if slices.Sort(u.newHashes); len(u.newHashes) > 0 {
+		u.earlierHashes = append(u.earlierHashes, u.newHashes)
+	}
 }
 
 // countRemovedRows returns how often each of hashes is in blockHashes. It omits those that are not.
@@ -59,33 +87,48 @@ func countRemovedRows(hashes []uint64, blockHashes [][]uint64) map[uint64]int {
 	return counts
 }
 
-// appendRemovedRows returns rows followed by removedCounts[hash] copies of a row with each hash, and the hashes of all.
-func appendRemovedRows(rows *block.Block, hashes []uint64, removedCounts map[uint64]int) (*block.Block, []uint64) {
-	if len(removedCounts) == 0 {
-		return rows, hashes
-	}
-	blocks, allHashes, isAppended := []*block.Block{rows}, slices.Clone(hashes), map[uint64]bool{}
-	for row, hash := range hashes {
-		if count := removedCounts[hash]; count > 0 && !isAppended[hash] {
-			isAppended[hash] = true
-			blocks = append(blocks, slices.Repeat([]*block.Block{rows.Take([]uint32{uint32(row)})}, count)...)
-			allHashes = append(allHashes, slices.Repeat([]uint64{hash}, count)...)
-		}
-	}
-	return block.Concatenate(blocks...), allHashes
+// ListSharingRemovals returns the catalog.RemovedRows that the comparison of an absent part needs.
+func (s *Store) ListSharingRemovals(entry *catalog.Part) []catalog.RemovedRows {
+	return slices.DeleteFunc(slices.Clone(s.Catalog.State().ListRemovedRows()), func(removed catalog.RemovedRows) bool {
+		return !removed.CanShareResends(entry)
+	})
 }
 
-// selectUnusedMatches returns a row of hashes for each of matchedHashes beyond the first removedCounts of its hash.
-func selectUnusedMatches(hashes, matchedHashes []uint64, removedCounts map[uint64]int) (selectedRows []uint32) {
-	matchCounts := map[uint64]int{}
-	for _, hash := range matchedHashes {
-		matchCounts[hash]++
+// ListAbsentParts returns the live parts that the plans of the next epoch omit.
+func (s *Store) ListAbsentParts() []*catalog.Part {
+	return s.Catalog.State().ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.IsAbsent() })
+}
+
+// WriteRemovedRows returns nil if no other part needs the used rows of resent. The caller must commit or Abandon the object.
+func (s *Store) WriteRemovedRows(ctx context.Context, entry *catalog.Part, resent ResentRows) (*catalog.RemovedRows, error) {
+	removed := &catalog.RemovedRows{Segments: entry.Segments, AllRowsEpoch: entry.AllRowsEpoch, ResendEpoch: entry.Absence.ResendEpoch}
+	isSharing := func(other *catalog.Part) bool { return other.ID != entry.ID && removed.CanShareResends(other) }
+	if !slices.ContainsFunc(s.ListAbsentParts(), isSharing) {
+		return nil, nil //nolint:nilnil // No object is needed.
 	}
-	for row, hash := range hashes {
-		if matchCounts[hash] > removedCounts[hash] {
-			matchCounts[hash]--
-			selectedRows = append(selectedRows, uint32(row))
-		}
+	hashes := slices.Concat(resent.usedHashes...)
+	slices.Sort(hashes)
+	data, err := binary.Append(nil, binary.LittleEndian, hashes)
+	if err != nil {
+		return nil, err
 	}
-	return selectedRows
+	locations, err := s.Put(ctx, data, model.Cold)
+	if err != nil {
+		return nil, err
+	}
+	removed.Object, removed.SizeBytes, removed.Checksum = locations[0], int64(len(data)), xxh3.Hash(data)
+	return removed, nil
+}
+
+func (s *Store) readRemovedRows(ctx context.Context, removed catalog.RemovedRows) ([]uint64, error) {
+	data, err := s.Bucket.Client.ReadRange(ctx, bucket.GetObjectKey(removed.Object.Copy), 0, removed.SizeBytes)
+	if errors.Is(err, objstore.ErrMissing) || model.HasCode(err, model.CodeCorrupt) ||
+		err == nil && xxh3.Hash(data) != removed.Checksum {
+		return nil, ErrRemovedRowsLost
+	} else if err != nil {
+		return nil, err
+	}
+	hashes := make([]uint64, len(data)/8)
+	_, err = binary.Decode(data, binary.LittleEndian, hashes)
+	return hashes, err
 }

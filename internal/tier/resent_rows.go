@@ -2,7 +2,6 @@ package tier
 
 import (
 	"context"
-	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -78,61 +77,57 @@ func canHaveResentRows(entry, returnedPart *catalog.Part) bool {
 
 // ResentRows is the result of FindResentRows.
 type ResentRows struct {
-	IsResent map[int][]bool // See part.MergeInput.OmittedRows.
-	RowCount int64
-	Removed  *RemovedRows
+	IsResent   map[int][]bool // See part.MergeInput.OmittedRows.
+	RowCount   int64
+	usedHashes [][]uint64 // Of the resent rows that replace them.
 }
 
-// FindResentRows returns the rows of an absent part that have an equal row in a part from its ResendEpoch on.
-// earlierRemovals are those of the parts that have returned before.
-func (s *Store) FindResentRows(ctx context.Context, entry *catalog.Part, earlierRemovals []*RemovedRows) (ResentRows, error) {
+// FindResentRows returns the rows of an absent part that have an equal row in a part from its ResendEpoch on, which none
+// of earlierRemovals has used. It can fail with ErrRemovedRowsLost.
+func (s *Store) FindResentRows(ctx context.Context, entry *catalog.Part, earlierRemovals []catalog.RemovedRows) (ResentRows, error) {
 	reader, err := s.OpenMergeInput(ctx, entry, nil)
 	if err != nil {
 		return ResentRows{}, err
 	}
-	var removedHashes [][]uint64
+	result, used := ResentRows{IsResent: map[int][]bool{}}, &usedRows{}
 	for _, removed := range earlierRemovals {
-		if removed.canShareResends(entry) {
-			removedHashes = append(removedHashes, removed.blockHashes...)
-		}
-	}
-	result, earlierCount := ResentRows{IsResent: map[int][]bool{}}, len(removedHashes)
-	for index, info := range reader.ListBlocks() {
-		resentRows, hashes, err := s.findResentRowsInBlock(ctx, entry, reader, index, removedHashes)
+		hashes, err := s.readRemovedRows(ctx, removed)
 		if err != nil {
 			return ResentRows{}, err
 		}
+		used.earlierHashes = append(used.earlierHashes, hashes)
+	}
+	for index, info := range reader.ListBlocks() {
+		resentRows, err := s.findResentRowsInBlock(ctx, entry, reader, index, used)
+		if err != nil {
+			return ResentRows{}, err
+		}
+		used.finishSearch()
 		if result.RowCount += int64(len(resentRows)); len(resentRows) > 0 {
-			result.IsResent[index], removedHashes = make([]bool, info.RowCount), append(removedHashes, hashes)
+			result.IsResent[index] = make([]bool, info.RowCount)
 		}
 		for _, row := range resentRows {
 			result.IsResent[index][row] = true
 		}
 	}
-	result.Removed = &RemovedRows{entry: entry, blockHashes: slices.Clone(removedHashes[earlierCount:])}
+	result.usedHashes = used.earlierHashes[len(earlierRemovals):]
 	return result, nil
 }
 
-// findResentRowsInBlock also returns the hashes of resentRows in ascending order.
 func (s *Store) findResentRowsInBlock(
-	ctx context.Context, entry *catalog.Part, reader *part.Reader, blockIndex int, removedHashes [][]uint64,
-) (resentRows []uint32, resentHashes []uint64, err error) {
+	ctx context.Context, entry *catalog.Part, reader *part.Reader, blockIndex int, used *usedRows,
+) (resentRows []uint32, err error) {
 	err = admission.UseMemory(ctx, estimateBlockSearchBytes(entry), func(ctx context.Context) error {
 		rows, err := reader.ReadBlock(ctx, blockIndex, nil)
 		if err != nil {
 			return err
 		}
-		hashes := hashComparedRows(rows, entry)
-		removedCounts := countRemovedRows(hashes, removedHashes)
-		rows, allHashes := appendRemovedRows(rows, hashes, removedCounts)
+		used.newHashes, used.skippedCounts = nil, map[uint64]int{}
 		// A group has the rows of several batches, of which only some can have been resent.
-		matchedRows, err := s.FindStoredRows(ctx, rows, RowQuery{AcceptsPartialGroups: true, returnedPart: entry})
-		resentRows = selectUnusedMatches(hashes, gatherHashes(allHashes, matchedRows), removedCounts)
-		resentHashes = gatherHashes(hashes, resentRows)
-		slices.Sort(resentHashes)
+		resentRows, err = s.FindStoredRows(ctx, rows, RowQuery{AcceptsPartialGroups: true, returnedPart: entry, usedRows: used})
 		return err
 	})
-	return resentRows, resentHashes, err
+	return resentRows, err
 }
 
 func gatherHashes[Hash any](hashes []Hash, rows []uint32) []Hash {

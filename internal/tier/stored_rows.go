@@ -89,6 +89,7 @@ type RowQuery struct {
 	AddUnverifiedRows func(rowCount int)
 
 	returnedPart *catalog.Part // Set by FindResentRows. It selects the parts from its catalog.Absence.ResendEpoch on.
+	usedRows     *usedRows     // Set with returnedPart.
 }
 
 // rowSearch is the state of FindStoredRows.
@@ -105,13 +106,19 @@ type rowSearch struct {
 	hostAliases  *hostAliases             // Nil without returnedPart.
 	// unequalRows has the stored candidates that equal none of rows, but can by masks. Its keys are the hashes of the
 	// unmaskable values of rows.
-	unequalRows map[xxh3.Uint128][]maskableTexts
+	unequalRows map[xxh3.Uint128][]unequalRow
 	// series is nil unless the rows are metric points.
 	series            *seriesSearch
 	unreadableParts   []unreadablePart
 	losses            []lostParts
 	dividedServices   []string // See listDividedServices.
 	hasUnknownService bool     // In services.
+}
+
+// unequalRow is a stored candidate that equals no searched row.
+type unequalRow struct {
+	texts maskableTexts
+	hash  xxh3.Uint128 // See hashRows.
 }
 
 // FindStoredRows returns the ascending indexes of those of rows that have a row of their own in a live part that is not
@@ -151,7 +158,7 @@ func newRowSearch(rows *block.Block, query RowQuery, redaction *catalog.Redactio
 	search := &rowSearch{
 		RowQuery: query, rows: rows, hasMask: hasMaskedValue(rows), times: slices.Sorted(slices.Values(rows.GetTimes())),
 		missingCount: map[xxh3.Uint128]int{}, isSearched: map[xxh3.Uint128]bool{}, isCandidate: map[[2]xxh3.Uint128]bool{},
-		unequalRows: map[xxh3.Uint128][]maskableTexts{},
+		unequalRows: map[xxh3.Uint128][]unequalRow{},
 	}
 	search.selector = catalog.Selector{
 		Tenant: rows.Tenant, Signals: []model.Signal{rows.Signal},
@@ -210,7 +217,7 @@ func (r *rowSearch) listStoredRows(ctx context.Context) (storedRows []uint32, _ 
 	for row, origin := range hashOrigins(r.rows) {
 		groups[row] = rowGroup{origin, model.FloorTime(r.rows.GetTimes()[row], int64(MinWindowDuration))}
 		if r.missingCount[hashes[row]] > 0 {
-			if r.missingCount[hashes[row]]--; !r.series.takePoint(row, unmaskableHashes[row]) {
+			if r.missingCount[hashes[row]]--; !r.series.takePoint(row, unmaskableHashes[row], r.usedRows) {
 				unequalRows = append(unequalRows, uint32(row))
 				continue
 			}
@@ -264,10 +271,11 @@ func (r *rowSearch) takeMaskedRow(row uint32, unmaskableHash xxh3.Uint128) bool 
 		texts = r.allowErasureKeys(listMaskableTexts(r.rows.Take([]uint32{row}))[0])
 	}
 	rowHasMask := texts.hasMask()
-	index := slices.IndexFunc(candidates, func(candidate maskableTexts) bool {
-		return texts.canEqual(candidate) && (rowHasMask || candidate.hasMask())
+	index := slices.IndexFunc(candidates, func(candidate unequalRow) bool {
+		return texts.canEqual(candidate.texts) && (rowHasMask || candidate.texts.hasMask())
 	})
 	if index >= 0 {
+		r.usedRows.addRow(r.rows, candidates[index].hash)
 		r.unequalRows[unmaskableHash] = slices.Delete(candidates, index, index+1)
 	}
 	return index >= 0
@@ -408,15 +416,18 @@ func (r *rowSearch) canHaveOrigin(stored []byte, sender xxh3.Uint128) bool {
 
 func (r *rowSearch) addCandidates(rows *block.Block) {
 	var unequalRows []uint32
-	for row, hash := range r.hashRows(rows) {
+	rows, rowHashes := r.usedRows.removeUsedRows(rows, r.hashRows(rows))
+	for row, hash := range rowHashes {
 		switch r.missingCount[hash] {
 		case 0:
 			unequalRows = append(unequalRows, uint32(row))
+			continue
 		case 1:
 			delete(r.missingCount, hash)
 		default:
 			r.missingCount[hash]--
 		}
+		r.usedRows.addRow(rows, hash)
 	}
 	if len(unequalRows) == 0 || !r.hasMask && !hasMaskedValue(rows) {
 		return
@@ -427,12 +438,12 @@ func (r *rowSearch) addCandidates(rows *block.Block) {
 		return !exists
 	})
 	if rows = rows.Take(unequalRows); r.series != nil {
-		r.series.addPoints(rows, gatherHashes(hashes, unequalRows))
+		r.series.addPoints(rows, gatherHashes(hashes, unequalRows), gatherHashes(rowHashes, unequalRows))
 		return
 	}
 	for index, texts := range listMaskableTexts(rows) {
 		hash := hashes[unequalRows[index]]
 		aliases[unequalRows[index]].maskHost(texts, rows.GetOrigin(index))
-		r.unequalRows[hash] = append(r.unequalRows[hash], texts)
+		r.unequalRows[hash] = append(r.unequalRows[hash], unequalRow{texts, rowHashes[unequalRows[index]]})
 	}
 }

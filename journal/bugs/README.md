@@ -9,7 +9,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An alert that outlasted its inhibition does not page in a catch-up](catch-up-loses-page-after-inhibition.md)
 - [An alert that was always inhibited pages in a catch-up](catch-up-pages-inhibited-alert.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
-- [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [An instant query omits a lone sample that a range query shows](instant-query-omits-lone-sample.md)
 - [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
@@ -37,6 +36,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
+- [A restore forgets which parts can have resends](restore-forgets-order-of-resends.md)
 - [Rollup files keep the cells of expired rows](rollups-outlive-retention.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [A redaction rule masks the last words of an unrelated template](rule-masks-end-of-unrelated-template.md)
@@ -262,6 +262,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An empty value lost the rest of its line](empty-value-deletes-rest-of-line.md)
 - [An end of an instance hid its undelivered records](end-hides-backlog.md)
 - [An episode had the wrong start, or was split](episode-omits-start-of-late-alert.md)
+- [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [An equal row of another batch stood for a lost row](equal-row-stands-for-lost-row.md)
 - [A limited erasure masked arriving records outside its scope](erasure-masks-records-outside-its-scope.md)
 - [An erasure masked unrelated incidents and numbers](erasure-masks-unrelated-incident.md)

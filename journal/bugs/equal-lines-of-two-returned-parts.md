@@ -1,23 +1,26 @@
 # One resent row removed its equal from each of two returned parts
 
-Status: open
+Status: fixed
 
-**Found by** an independent model tester (`equal_lines_in_two_lost_parts`), in the fix of [the return of an accepted loss](accepted-loss-returns-after-resend.md).
+**Found by** independent model testers (`equal_lines_in_two_lost_parts`, `return_beside_equal_lines`), in the fix of [the return of an accepted loss](accepted-loss-returns-after-resend.md).
 
 **Symptom.** Two batches in two lost parts had 5 equal lines of one second each. Only the second was resent. After both objects had returned, 5 of the 10 lines existed.
+One masked resend also removed the different lines of two parts.
 
 **Cause.** Each block of each returned part was compared with all resent rows.
 
-**Fix.** The planner keeps the hashes of the removed rows while an absent part overlaps their times. A later comparison removes only the matches beyond those.
-Parts of which one can have the resends of the other share no count, because their equal rows are one record.
-At first the hashes lacked the tenant, so that equal rows of another tenant doubled a resend. A second tester found that.
+**Fix.** A comparison skips the resent rows that earlier ones have used. While an absent part overlaps the returned one, their hashes are in an object, which the catalog lists with the same command as the return.
+That command fails if it has missed such an object. Parts of which one can have the resends of the other share no count, because their equal rows are one record.
+If the object is lost, the other part stays omitted, and returns whole once the operator accepts duplicates.
 
-**Remaining.** The hashes are only in the planner's memory, so a restart or a new planner between two returns repeats the loss (`equal_lines_of_two_returned_parts`).
-So does a backup and restore of parts that already have resends, which erases the order of their epochs.
-The hashes are too large for the catalog. An object for them, or a rewrite of the resent parts instead of the returned one, was not built.
+**Failed attempts.** Hashes in the planner's memory were lost at a restart. Hashes without the tenant doubled the resends of another tenant. Hashes of the removed rows, instead of the resent ones, missed matches by masks.
 
-**Rejected.** Keeping the equal rows while another absent part overlaps them doubles them if both batches are resent.
+**Rejected.** Keeping the equal rows while another absent part overlaps them doubles them if both batches are resent. Omitting the second part after each change of the planner would mostly hit parts without equal lines.
 
-**Cost.** 8 bytes of the planner's memory for each removed row, outside the memory budget.
+**Remaining.** A [restore](restore-forgets-order-of-resends.md) drops the hashes. A resent row that an erasure masks between two returns gets another hash, and can be used again.
 
-**Test.** `TestResentRowReplacesARowOfOnlyOnePart` and `TestEqualRowsOfAnotherTenantUseUpNoResend` failed without their fixes. `TestLostResendIsRemovedLikeItsLostOriginal` is its opposite. `TestResentRowReplacesARowOfOnlyOnePartAcrossARestart` is expected to fail.
+**Cost.** A field of the checkpoint and three of `Absence`, in cluster version 6. The object has 8 bytes for each used row, which a comparison holds outside the memory budget.
+Like a batch index, it keeps hashes of rows that are erased later.
+
+**Test.** `TestResentRowReplacesARowOfOnlyOnePart`, its form `AcrossARestart`, `TestMaskedResendReplacesARowOfOnlyOnePart` and `TestEqualRowsOfAnotherTenantUseUpNoResend` failed without their fixes.
+`TestLostResendIsRemovedLikeItsLostOriginal` is the opposite. `TestPartStaysOmittedWithoutTheHashesOfAnEarlierReturn` has the lost object.

@@ -23,7 +23,6 @@ func (m *Mover) runAbsenceUpdates(ctx context.Context) {
 	var wasAccepted bool
 	var nextTime, retryTime time.Time // Of the next pass. The latter applies after a failure or a comparison.
 	m.repeat(ctx, acceptancePollFactor*m.options.PollInterval, "state the loss of objects", func(ctx context.Context) error {
-		m.pruneRemovedRows()
 		state := m.Catalog.State()
 		if !m.hasBucket || !m.isPlanner() || state.GetClusterVersion() < model.Version060 {
 			nextTime = time.Time{}
@@ -46,7 +45,7 @@ func (m *Mover) runAbsenceUpdates(ctx context.Context) {
 		if err = cmp.Or(err, m.compareReturnedParts(ctx, returningParts)); err != nil || len(returningParts) > 0 {
 			nextTime = retryTime
 		}
-		return err
+		return cmp.Or(err, m.pruneRemovedRows(ctx))
 	})
 }
 

@@ -92,8 +92,6 @@ type Mover struct {
 	lastBackupLeaseTime atomic.Int64
 
 	omittedParts atomic.Pointer[[]*catalog.Part] // The planner's last result of tier.Store.ListOmittedParts, or nil.
-	// removedRows are those of the returned parts that can share resends with an absent one. Only runAbsenceUpdates uses them.
-	removedRows []*tier.RemovedRows
 
 	rollupProgress rollupProgress // Only fetchLimits uses it.
 

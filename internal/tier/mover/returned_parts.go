@@ -3,6 +3,7 @@ package mover
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/tier"
+	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
 const flushResendsTimeout = time.Minute
@@ -51,32 +53,55 @@ func (m *Mover) compareReturnedPart(ctx context.Context, entry *catalog.Part) er
 			return m.Catalog.UpdateAbsences(ctx, catalog.AbsenceCommand{Lost: []model.PartID{entry.ID}, IsFinal: true})
 		}
 	}
-	m.pruneRemovedRows()
 	defer m.store.TrackRewrite(entry)()
-	resent, err := m.store.FindResentRows(ctx, entry, m.removedRows)
-	compared := &catalog.ComparedPart{ID: entry.ID, ReturnIndex: entry.Absence.ReturnIndex, ResentRowCount: resent.RowCount}
-	if err == nil && resent.RowCount > 0 { // Pins retain the input, so the outputs need no commit epochs.
-		compared.Outputs, err = m.runMergeTask(ctx, mergeTask{
+	removals, compared := m.store.ListSharingRemovals(entry), &catalog.ComparedPart{ID: entry.ID, ReturnIndex: entry.Absence.ReturnIndex}
+	for _, removed := range removals {
+		compared.KnownRemovals = append(compared.KnownRemovals, removed.Object.Copy)
+	}
+	resent, err := m.store.FindResentRows(ctx, entry, removals)
+	if errors.Is(err, tier.ErrRemovedRowsLost) { // Any removal can lose a row, so the part returns only with all.
+		var isAccepted bool
+		if isAccepted, err = m.bucket.HasClusterKey(ctx, bucket.AcceptDuplicatesKeyFormat); err == nil && !isAccepted {
+			return m.Catalog.UpdateAbsences(ctx, catalog.AbsenceCommand{Lost: []model.PartID{entry.ID}, IsFinal: true})
+		}
+	}
+	if compared.ResentRowCount = resent.RowCount; err == nil && resent.RowCount > 0 {
+		compared.Outputs, err = m.runMergeTask(ctx, mergeTask{ // Pins retain the input, so the outputs need no commit epochs.
 			Inputs: []*catalog.Part{entry}, Policy: m.getAgePolicy(), Horizon: math.MaxUint64, omittedRows: resent.IsResent,
 		})
+		if err == nil {
+			compared.Removed, err = m.store.WriteRemovedRows(ctx, entry, resent)
+		}
 	}
 	if err == nil {
-		m.removedRows = append(m.removedRows, resent.Removed) // A command that fails can have been applied.
 		err = m.Catalog.UpdateAbsences(ctx, catalog.AbsenceCommand{Compared: compared})
 	}
 	if err != nil {
 		m.abandonParts(ctx, compared.Outputs)
+		if compared.Removed != nil {
+			m.store.Abandon(ctx, []catalog.Location{compared.Removed.Object})
+		}
 	}
 	return err
 }
 
-// pruneRemovedRows drops the results of comparisons that were not committed, and those that no absent part needs.
-func (m *Mover) pruneRemovedRows() {
-	if len(m.removedRows) == 0 {
-		return
+// pruneRemovedRows deletes the catalog.RemovedRows that no absent part needs.
+func (m *Mover) pruneRemovedRows(ctx context.Context) error {
+	var command catalog.AbsenceCommand
+	removals := m.Catalog.State().ListRemovedRows()
+	if len(removals) == 0 {
+		return nil
 	}
-	absentParts := m.Catalog.State().ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.IsAbsent() })
-	m.removedRows = slices.DeleteFunc(m.removedRows, func(removed *tier.RemovedRows) bool { return !removed.IsNeeded(absentParts) })
+	absentParts := m.store.ListAbsentParts()
+	for _, removed := range removals {
+		if !slices.ContainsFunc(absentParts, removed.CanShareResends) {
+			command.UnneededRemovals = append(command.UnneededRemovals, removed.Object.Copy)
+		}
+	}
+	if len(command.UnneededRemovals) == 0 {
+		return nil
+	}
+	return m.Catalog.UpdateAbsences(ctx, command)
 }
 
 // listResendEpochs returns the distinct catalog.Absence.ResendEpoch of the live parts, in ascending order.

@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/otlp"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
@@ -262,7 +263,58 @@ func TestResentRowReplacesARowOfOnlyOnePartAcrossARestart(t *testing.T) {
 		s.nodes[0].stop()
 		s.startNode(s.nodes[0], nodeConfig{roles: hotAndWarm})
 	})
-	knownbugtest.ExpectFailure(t, "equal_lines_of_two_returned_parts", s.checkRowCount(6))
+	s.waitForLines(0, "aabaac")
+	s.waitUntil("the hashes are deleted", func() bool { return len(s.state.ListRemovedRows()) == 0 })
+}
+
+func TestPartStaysOmittedWithoutTheHashesOfAnEarlierReturn(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	first, second := s.preventMerge(s.storeLines("aab")), s.preventMerge(s.storeLines("aac"))
+	restoreFirst, restoreSecond := s.loseObject(first), s.loseObject(second)
+	s.resendLines("aac")
+	restoreFirst()
+	s.waitForAbsentCount(1)
+	hashesID := s.state.ListRemovedRows()[0].Object.Copy
+	if !s.state.HasCopy(hashesID) {
+		t.Errorf("the catalog lacks copy=%d, so a sweep deletes it", hashesID)
+	}
+	requireSuccess(t, s.objects.Delete(t.Context(), bucket.GetObjectKey(hashesID)))
+	restoreSecond()
+	s.waitUntil("the absence is final", func() bool { return s.state.GetPart(second.ID).Absence.IsFinal })
+	s.setObject(s.nodes[0].bucket.FormatClusterKey(bucket.AcceptDuplicatesKeyFormat), true)
+	s.waitForLines(0, "aacbaac")
+}
+
+func TestMaskedResendReplacesARowOfOnlyOnePart(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	first, second := s.preventMerge(s.storeLines("a")), s.preventMerge(s.storeLines("b"))
+	restoreFirst, restoreSecond := s.loseObject(first), s.loseObject(second)
+	waittest.WaitForSuccess(t, waitTimeout, func() error { return s.searchLines("a") })
+	s.flush(0, blocktest.Build("a", model.Logs, blocktest.Row{"time": s.lineTime, "service": "a", "attr.line": redact.Mask}))
+	restoreFirst()
+	restoreSecond()
+	s.waitForAbsentCount(0)
+	requireSuccess(t, s.checkRowCount(2))
+}
+
+func TestRestoredPartKeepsALineThatEqualsOneFromBeforeItsLoss(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	command := catalog.ImportCommand{SourceCluster: 2}
+	for index, letters := range []string{"a", "ab", "b"} { // The second was lost, and the third is its partial resend.
+		file, err := part.Encode([]*block.Block{s.buildLines(letters)}, part.Options{})
+		requireSuccess(t, err)
+		entry, err := s.nodes[0].store.PutPart(t.Context(), file, model.Cold)
+		requireSuccess(t, err)
+		entry.ID, entry.Kind, entry.Level = model.PartID(1000+index), catalog.Rewritten, catalog.FinalLevel
+		if entry.AllRowsEpoch = model.EpochNumber(1 + index); index == 1 {
+			entry.Absence = catalog.Absence{FirstEpoch: 3, ResendEpoch: 3}
+		}
+		command.Parts = append(command.Parts, entry)
+	}
+	s.mustCommit(catalog.Command{Import: &command})
+	s.setObject(s.nodes[0].bucket.FormatClusterKey(bucket.AcceptLossKeyFormat), true) // It starts a pass.
+	s.waitForAbsentCount(0)
+	knownbugtest.ExpectFailure(t, "restore_forgets_order_of_resends", s.checkRowCount(3))
 }
 
 func TestEqualRowsOfAnotherTenantUseUpNoResend(t *testing.T) {
