@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math"
 	"slices"
 
@@ -23,6 +24,15 @@ const (
 	exemplarSkewMillis  = 5 * 60 * 1000
 	exemplarDelayMillis = 60*60*1000 + exemplarSkewMillis
 )
+
+// DescribeExemplarOmissions returns a notice if the snapshot can have later points than ListExemplars reads, or else "".
+func (r *Reader) DescribeExemplarOmissions(selection Selection) string {
+	if selection.End >= floorMillis(r.snapshot.Epoch.SealedAt)-exemplarDelayMillis {
+		return ""
+	}
+	return fmt.Sprintf("OTLP exemplars that were exported over %d minutes after the end of the range are omitted; a later end includes them",
+		exemplarDelayMillis/60_000)
+}
 
 // ListExemplars returns the exemplars of the selected series in the selection's range, sorted by labels and time.
 func (r *Reader) ListExemplars(ctx context.Context, selection Selection) ([]exemplar.QueryResult, error) {

@@ -35,6 +35,24 @@ func TestParentIsFoundDaysBeforeItsChild(t *testing.T) {
 	}
 }
 
+func TestPossibleOmissionOfEarlierSpansIsStated(t *testing.T) {
+	delayedJob := []blocktest.Row{newSpan(-2*3600, 1, 1, 0, "api"), newSpan(0, 1, 2, 1, "worker")}
+	for target, path := range map[string]string{
+		"traces?service=worker": "data.0.spans.0.warnings", "traces/1?start=1800000000000": "data.0.warnings", "dependencies": "warnings",
+		"v3/traces?query.service_name=worker": `result.resourceSpans.0.scopeSpans.0.spans.0.attributes.#(key=="` + warningsAttribute + `")`,
+	} {
+		if response := sendRequest(t, newTestRouter(0, weeklyJob), target, http.StatusOK); !strings.Contains(response.Get(path).Raw, "2027-01-") {
+			t.Errorf("target=%s states no start of its search: %s", target, response.Raw)
+		}
+		if actual := sendRequest(t, newTestRouter(0, delayedJob), target, http.StatusOK).Get(path); actual.Value() != nil {
+			t.Errorf("target=%s has warnings=%s for a whole trace", target, actual.Raw)
+		}
+	}
+	if actual := sendRequest(t, newTestRouter(0, weeklyJob[1:]), "traces/1", http.StatusOK).Get("data.0.warnings"); actual.Value() != nil {
+		t.Errorf("a lookup in all retention has warnings=%s", actual.Raw)
+	}
+}
+
 func TestSpanConventions(t *testing.T) {
 	event := block.AppendKeyValue(nil, 3, "exception.type", block.NewString("KeyError"))
 	sharedID := []blocktest.Row{

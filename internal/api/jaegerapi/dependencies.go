@@ -3,6 +3,8 @@ package jaegerapi
 import (
 	"cmp"
 	"encoding/hex"
+	"encoding/json"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -66,6 +68,7 @@ type callGraph struct {
 	// isSampledParent has the parents that were looked up by trace ID. Each stands for parentWeight of them.
 	isSampledParent map[spanKey]bool
 	parentWeight    float64
+	parentTimes     model.TimeRange // In which those were looked up.
 }
 
 var parentColumns = []string{block.ColumnTraceID, block.ColumnSpanID, block.ColumnKind}
@@ -165,6 +168,17 @@ func (g *callGraph) listDependencies(sampledFraction float64) []dependency {
 	return dependencies
 }
 
+// listWarnings states that a parent which was looked up has not been found.
+func (g *callGraph) listWarnings() []string {
+	for key := range g.isSampledParent {
+		if _, isFound := g.parents[key]; !isFound {
+			return []string{fmt.Sprintf("Some calls are not counted, because no parent or linked span of theirs ends from %s to %s.",
+				model.Time(g.parentTimes.Start), model.Time(g.parentTimes.End))}
+		}
+	}
+	return nil
+}
+
 func (h *handler) countSpans(read *queryapi.Read, times model.TimeRange) (float64, error) {
 	counts, err := h.engine.Execute(read.Context(), read.Snapshot, query.Request{
 		Signal: model.Traces, Start: model.Time(times.Start), End: model.Time(times.End),
@@ -194,14 +208,15 @@ func (h *handler) addMissingParents(
 			break
 		}
 	}
+	graph.parentTimes = widenRange(times, margin)
 	return h.engine.Scan(read.Context(), read.Snapshot, query.ScanRequest{
-		Signal: model.Traces, Times: widenRange(times, margin), Columns: parentColumns,
+		Signal: model.Traces, Times: graph.parentTimes, Columns: parentColumns,
 		Filter: []query.Filter{{Field: kernel.FieldTraceID, Op: query.OpIn, Value: ids}},
 	}, func(source *block.Block) error { return graph.addSpans(source, false) })
 }
 
 // serveDependencies counts, for the spans that end in the range, the parents and linked spans of another service.
-func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
+func (h *handler) serveDependencies(read *queryapi.Read) ([]byte, error) {
 	end := read.ParseTime("endTs", read.NowNanos)
 	lookbackMillis, err := strconv.ParseUint(
 		cmp.Or(read.Form.Get("lookback"), strconv.Itoa(int(defaultDependencyLookback.Milliseconds()))), 10, 42)
@@ -229,11 +244,18 @@ func (h *handler) serveDependencies(read *queryapi.Read) (any, error) {
 	if err == nil {
 		err = h.addMissingParents(read, &graph, times, spanCount)
 	}
+	if err != nil {
+		return nil, err
+	}
 	dependencies := graph.listDependencies(fraction)
 	if service := read.Form.Get("service"); service != "" {
 		dependencies = slices.DeleteFunc(dependencies, func(call dependency) bool {
 			return call.Parent != service && call.Child != service
 		})
 	}
-	return dependencies, err
+	response := responseV1{Data: dependencies}
+	if statesOmissions(read) {
+		response.Warnings = graph.listWarnings()
+	}
+	return json.Marshal(response)
 }

@@ -36,7 +36,6 @@ func Register(router *api.Router, engine *query.Engine) {
 		"services/{service}/operations": h.serveOperationNames, "operations": func(read *queryapi.Read) (any, error) {
 			return h.serveOperations(read)
 		},
-		"dependencies": h.serveDependencies,
 	} {
 		router.Handle("GET /jaeger/api/"+path, api.ScopeRead, writeErrorV1,
 			queryapi.NewReadHandler(router, func(read *queryapi.Read) ([]byte, error) {
@@ -47,6 +46,8 @@ func Register(router *api.Router, engine *query.Engine) {
 				return json.Marshal(responseV1{Data: data})
 			}))
 	}
+	router.Handle("GET /jaeger/api/dependencies", api.ScopeRead, writeErrorV1,
+		queryapi.NewReadHandler(router, h.serveDependencies))
 	router.Handle("GET /jaeger/api/traces", api.ScopeRead, writeErrorV1,
 		queryapi.NewReadHandler(router, h.serveSearchV1))
 	router.Handle("GET /jaeger/api/traces/{id}",

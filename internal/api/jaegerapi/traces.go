@@ -61,6 +61,8 @@ type trace struct {
 	limitBytes    int
 	firstOmitted  *storedSpan
 	reservedBytes int // The memory of the fields above.
+	// searchStartNanos is the time before which spans can be omitted, or 0.
+	searchStartNanos int64
 }
 
 func (t *trace) reserveMemory(ctx context.Context) error {
@@ -94,13 +96,18 @@ func (t *trace) truncate() {
 	}
 }
 
-func (t *trace) listWarnings() []string {
-	if len(t.spans) == len(t.identities) {
-		return nil
+func (t *trace) listWarnings() (warnings []string) {
+	if len(t.spans) < len(t.identities) {
+		warnings = append(warnings, fmt.Sprintf("The trace is truncated to the first %d of its %d spans. Page through all with POST "+
+			"/api/v1/query and a trace_id filter.",
+			len(t.spans), len(t.identities)))
 	}
-	return []string{fmt.Sprintf("The trace is truncated to the first %d of its %d spans. Page through all with POST "+
-		"/api/v1/query and a trace_id filter.",
-		len(t.spans), len(t.identities))}
+	// The other spans start after the root, and all since its start are read.
+	if t.searchStartNanos > 0 && !slices.ContainsFunc(t.spans, func(span storedSpan) bool { return span.parentID == 0 }) {
+		warnings = append(warnings, fmt.Sprintf("The root span is missing, and spans that ended before %s can be omitted. "+
+			"A lookup of the trace ID without a start searches all retention.", model.Time(t.searchStartNanos)))
+	}
+	return warnings
 }
 
 // encodeEach returns the result of encode for each of traces. It converts several at once, because that takes longer
@@ -198,6 +205,11 @@ func widenTraceRange(read *queryapi.Read, times model.TimeRange) model.TimeRange
 	return widenRange(times, traceMargin)
 }
 
+// statesOmissions is false under a snapshot whose results nodes of release 0.5.0 must repeat.
+func statesOmissions(read *queryapi.Read) bool {
+	return read.Snapshot.Epoch.ClusterVersion >= model.Version060
+}
+
 // readTraces returns those of the traces with the given distinct IDs that have a span in widenTraceRange of times, in
 // that order.
 func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.TimeRange) ([]*trace, error) {
@@ -217,6 +229,9 @@ func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.Time
 	var longTraces []*trace
 	earlierTimes := model.TimeRange{Start: nearTimes.Start, End: nearTimes.Start}
 	for _, current := range traces {
+		if statesOmissions(read) {
+			current.searchStartNanos = max(nearTimes.Start, 0)
+		}
 		if startNanos := current.spans[0].identity.StartNanos; startNanos < nearTimes.Start {
 			longTraces, earlierTimes.Start = append(longTraces, current), min(earlierTimes.Start, startNanos)
 		}

@@ -27,6 +27,8 @@ type responseV1 struct {
 	Limit  int       `json:"limit"`
 	Offset int       `json:"offset"`
 	Errors []errorV1 `json:"errors"`
+	// Warnings is not in Jaeger's envelope.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 type errorV1 struct {

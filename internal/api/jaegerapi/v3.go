@@ -73,9 +73,11 @@ func encodeTraces(ctx context.Context, traces []*trace, err error) ([]byte, erro
 		if err != nil {
 			return nil, err
 		}
-		for _, warning := range current.listWarnings() {
-			firstSpan := spanData.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0)
-			firstSpan.Attributes().PutEmptySlice(warningsAttribute).AppendEmpty().SetStr(warning)
+		if warnings := current.listWarnings(); len(warnings) > 0 {
+			values := spanData.ResourceSpans().At(0).ScopeSpans().At(0).Spans().At(0).Attributes().PutEmptySlice(warningsAttribute)
+			for _, warning := range warnings {
+				values.AppendEmpty().SetStr(warning)
+			}
 		}
 		data, err := new(ptrace.JSONMarshaler).MarshalTraces(spanData)
 		data = bytes.TrimSuffix(bytes.TrimPrefix(data, []byte(prefix)), []byte(suffix))

@@ -246,6 +246,9 @@ func serveExemplars(c *call) error {
 	selection.Selectors = parser.ExtractSelectors(expression)
 	results, err := c.reader.ListExemplars(c.request.Context(), selection)
 	c.body = appendArray(c.body, results, appendExemplarResult)
+	if notice := c.reader.DescribeExemplarOmissions(selection); notice != "" {
+		c.infos = append(c.infos, notice)
+	}
 	return err
 }
 

@@ -147,6 +147,16 @@ func evaluate(t *testing.T, router *api.Router, text string) string {
 	return strings.Join(lines, " ")
 }
 
+func TestExemplarsStateTheEndOfTheirSearch(t *testing.T) {
+	// The snapshot is sealed at 140 s, which is 65 minutes after -3,760 s.
+	for end, isStated := range map[string]bool{"-3761": true, "-3760": false, "": false} {
+		body := sendRequest(newExampleRouter(), "query_exemplars", "query", "gone", "start", "-9000", "end", end).Body.String()
+		if !strings.HasPrefix(body, successPrefix) || strings.Contains(body, `"infos":["OTLP exemplars`) != isStated {
+			t.Errorf("end=%q: body=%s, expected is_stated=%t", end, body, isStated)
+		}
+	}
+}
+
 func TestOTLPTranslation(t *testing.T) {
 	router := newExampleRouter()
 	for text, expected := range map[string]string{
