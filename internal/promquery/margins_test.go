@@ -223,6 +223,15 @@ func TestRegularReplicasFitTheMemoryOfTheirRange(t *testing.T) {
 	}
 }
 
+// Within the margins, these samples equal the lone ones of two servers with a short interval.
+func TestSparseScrapesOfAPairCountOnce(t *testing.T) {
+	var rows []blocktest.Row
+	for second := 1; second < 5400; second += 900 {
+		rows = slices.Concat(rows, buildReplica("a", second, second+1), buildReplica("b", second+73, second+74))
+	}
+	checkResults(t, rows, 1_900_000, map[string]string{"count_over_time(m[5m])": "{} => 1"})
+}
+
 func TestKnownBugInstantQueryOmitsALoneSampleOfReplicas(t *testing.T) {
 	const queryMillis, expected = 840_000, 6020
 	engine := newRowEngine(slices.Concat(

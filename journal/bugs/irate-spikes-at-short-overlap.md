@@ -9,8 +9,12 @@ Status: open
 **Cause.** Their samples do not alternate, so they are one series with a reset. `irate` divides the new value, which took a whole interval, by the shorter time since the old process's last sample.
 Prometheus gives the same for these samples.
 
-**Fix.** Not attempted in code. Times and values are those of an ordinary restart; only the start time shows the overlap. No query reads the start times of cumulative OTLP points. Separating streams by them
-would also give a rolling release the differing label for the whole range of a query.
+**Attempt.** `findConcurrentPairs` took two streams for concurrent if the second's first sample follows the first's last by under three quarters of an interval. The spike went, but the ended process then counted beside the new one:
+30 s after that sample, `sum(irate(m[5m]))` was 20 for a true 10, and `count(m)` was still 2 after 110 s. One wrong sample became minutes of them, and `TestNewStreamIsDistinctBeforeTheOtherIsDue` and
+`TestUndecidedStreamIsSeparateOnlyForACounter` failed. It was undone. Separating by start times would have the same effect.
+
+**Not built.** `irate` could divide by the time since the new process's start, which alone tells an overlap from a restart with a shorter export interval. No query reads the start times of cumulative OTLP points,
+a series that has them leaves the streamed evaluation, and the result would differ from that of Prometheus.
 
 **Cost.** None: no fix was made.
 

@@ -15,4 +15,8 @@ counts or not by the samples beyond it, so an instant query would differ from th
 **Cost.** The time for the margins stays, and a query that needs compaction scans its range once more. Series with a failover within 6 minutes of the range keep the samples of their margins.
 In one run each on a busy machine, instant queries of 60,000 series on nodes of 1 GiB took 9 to 16 s, against 15 to 21 s before this fix and 2 to 4 s with 0.5.0. That data got no 422 before the fix either, so only the test shows the refusal.
 
+A later run on the same kind of data took 9 to 16 s against 0.6 to 3 s, with equal responses. The margins exceed the request's memory, so it is repeated with compaction: `sum(m)` scanned 2.9 times the rows of 0.5.0, and a sum of rates
+7.6 times. Of the coordinator's CPU for `sum(m)`, 78% is compaction, three quarters of that with the margins. The compacted sizes decide on a refusal, so no scan or encoding can be skipped with provably equal results.
+The sort of the samples, 14%, was the only other candidate, and was left. Keeping only the times of the margins in the first try could avoid compaction, but needs its own proof that refusals do not depend on the layout.
+
 **Test.** `TestRegularReplicasFitTheMemoryOfTheirRange`, seen failing. It replaces an expected failure that demanded a single scan. `TestInstantQueryEqualsTheStepOfAnyRangeQuery` now also compares each result with that of compaction.

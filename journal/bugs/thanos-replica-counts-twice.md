@@ -8,8 +8,15 @@ Known from the documents.
 
 **Cause.** Remote write does not tell an external label from one of the target.
 
-**Fix.** None from the series alone: `m{replica="a"}` and `m{replica="b"}` are also the bytes of two database replicas behind one exporter, whose sum is right. A setting would be a feature. The `up` series of the target could tell
-the two apart, since only an external label gives one target two of them. That was not built: queries, native aggregates and rollups all decide on one series at a time, and senders often drop `up`.
+**No fix exists** without a setting, which would be a feature. Two deployments of two real Prometheus servers wrote to one cluster:
+
+| Deployment | Right `sum(connections)` |
+|---|---|
+| Both scrape one database, with `external_labels: {replica: a}` and `{replica: b}`. | 10 |
+| Each scrapes another replica of a database, with the target labels `instance: orders` and `replica: a` or `b`. | 20 |
+
+All fields of the stored records but their times and the scrapes' durations were equal, in all 12 series. That includes `up`, so two `up` series of one `instance` prove no pair, and each deployment has two senders.
+Any rule that gives 10 for the first gives 10 for the second. A doubled sum is removed by `max without (replica)` or by renaming the label, whereas a merge would hide the failure of one replica.
 
 **Cost.** None: no fix was made.
 
