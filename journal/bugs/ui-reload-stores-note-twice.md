@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A [draft](ui-loses-typed-note.md) has one request ID for all its values, which each edit replaces.
 
-**Fix.** The draft also keeps the ID of the first request that had its note. If other values have changed since, the note is repeated alone under that ID, and they follow under their own.
+**Fix.** The draft also keeps the ID of the first request that had its note, until the note is edited. If other values have changed since, the note is repeated alone under that ID, and they follow under their own.
 
 **Cost.** Such an update is two requests. The note stays in the form until an update succeeds.
 

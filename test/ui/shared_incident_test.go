@@ -98,16 +98,21 @@ func testEditDuringUpdate(b *browser) {
 		document.querySelector("[name=confirmed_cause]").value === "A later cause"`)
 }
 
+// submitWithoutResponse reloads the page during an update with note.
+func submitWithoutResponse(b *browser, note string, isStored bool) {
+	b.waitUntil(fmt.Sprintf(`(sendFetch => window.fetch = (url, options) => options?.method !== "PATCH" ? sendFetch(url, options) :
+		Promise.resolve(%t && sendFetch(url, options)).then(() => new Promise(() => { window.isSent = true; })))(fetch)`, isStored))
+	b.typeText("note", note)
+	b.clickElement("button.primary", "Update")
+	b.waitUntil("window.isSent")
+	b.open("incidents/1")
+}
+
 // testReloadDuringUpdate checks that a note is stored once, whether or not the request before the reload has stored it.
 func testReloadDuringUpdate(b *browser) {
 	for _, isStored := range []bool{true, false} {
 		note := fmt.Sprintf("A note with is_stored=%t.", isStored)
-		b.waitUntil(fmt.Sprintf(`(sendFetch => window.fetch = (url, options) => options?.method !== "PATCH" ? sendFetch(url, options) :
-			Promise.resolve(%t && sendFetch(url, options)).then(() => new Promise(() => { window.isSent = true; })))(fetch)`, isStored))
-		b.typeText("note", note)
-		b.clickElement("button.primary", "Update")
-		b.waitUntil("window.isSent")
-		b.open("incidents/1")
+		submitWithoutResponse(b, note, isStored)
 		b.typeText("confirmed_cause", "After "+strconv.FormatBool(isStored))
 		b.followLink("button.primary", "Update")
 		b.expectText(".event", "Confirmed the cause: After "+strconv.FormatBool(isStored))
@@ -116,9 +121,15 @@ func testReloadDuringUpdate(b *browser) {
 		}
 		b.waitUntil(`document.querySelector("[name=note]").value === ""`)
 	}
-	for range 2 { // A note that is typed again after its confirmation is a new one.
+	// A note that is typed again is a new one, also after an update without a response.
+	submitWithoutResponse(b, "Still failing.", true)
+	b.typeText("note", "")
+	for range 2 {
 		b.typeText("note", "Still failing.")
 		b.followLink("button.primary", "Update")
 	}
-	b.waitUntil(`[...document.querySelectorAll(".event")].filter((event) => event.innerText.includes("Still failing.")).length === 2`)
+	b.expectText(".event", "Still failing.")
+	if count := strings.Count(b.getText(".card:has(.event)"), "Still failing."); count != 3 {
+		b.t.Errorf("the timeline has the repeated note %d times, expected 3", count)
+	}
 }

@@ -3,7 +3,7 @@
 const storagePrefix = "draft:";
 
 /**
- * sentNote is the last note that was submitted without a confirmation, and the ID of the first request that had it.
+ * sentNote is the note if it is unedited since a submission without a confirmation, and the ID of the first such request.
  * @typedef {{values: Record<string, string>, requestID: string, sentNote?: {text: string, requestID: string}}} Draft
  */
 
@@ -26,7 +26,8 @@ export function attachDraft(form, name) {
     const values = Object.fromEntries([...new FormData(form)].map(([field, value]) => [field, String(value)]));
     const stored = loadDraft();
     if (stored && JSON.stringify(stored.values) === JSON.stringify(values)) return stored;
-    return storeDraft({ ...stored, values, requestID: crypto.getRandomValues(new Uint32Array(3)).join("-") });
+    const sentNote = stored?.sentNote?.text === values.note?.trim() ? stored?.sentNote : undefined;
+    return storeDraft({ values, sentNote, requestID: crypto.getRandomValues(new Uint32Array(3)).join("-") });
   };
   for (const [field, value] of Object.entries(loadDraft()?.values ?? {})) {
     Object.assign(form.elements.namedItem(field) ?? {}, { value });
