@@ -39,8 +39,15 @@ func (m *Masker) findCutTemplates(document gjson.Result) (cutTemplates []cutTemp
 			matches = append(matches, normalizeWords(texts[index][match.start:match.end]))
 		}
 	}
+	if matches == nil {
+		return nil
+	}
 	slices.Sort(matches)
+	lines := document.Get("@dig:" + block.ColumnBody).Array()
 	for _, template := range slices.Compact(slices.Sorted(slices.Values(templates))) {
+		if m.hasOnlyUnmatchedLines(lines, template) {
+			continue
+		}
 		for start := range len(template) {
 			if character, _ := utf8.DecodeRuneInString(template[start:]); unicode.IsLetter(character) &&
 				!isInsideWord(template, start) && matches.hasPrefix(normalizeWords(template[start:])+" ") {
@@ -50,6 +57,19 @@ func (m *Masker) findCutTemplates(document gjson.Result) (cutTemplates []cutTemp
 		}
 	}
 	return cutTemplates
+}
+
+// hasOnlyUnmatchedLines reports whether lines has whole ones of template, and none of those has anything to mask. The
+// document keeps them, so a mask in template would hide nothing.
+func (m *Masker) hasOnlyUnmatchedLines(lines []gjson.Result, template string) bool {
+	masker, hasLine, hasMatch := m.WithCollector(nil), false, false
+	for _, line := range lines {
+		if strings.HasPrefix(string(logtemplate.Append(nil, []byte(line.Str)))+": ", template+": ") {
+			hasLine = hasLine || !strings.Contains(line.Str, truncationMark)
+			hasMatch = hasMatch || masker.MaskString(line.Str) != line.Str
+		}
+	}
+	return hasLine && !hasMatch
 }
 
 // normalizeWords returns what a text and its template have in common: the words from the first constant one on, with one

@@ -240,3 +240,32 @@ func TestRuleMasksACutValueWhoseTemplateHasOtherSeparatorsOrAPlaceholder(t *test
 		}
 	}
 }
+
+func TestRuleKeepsATemplateWhoseQuotedLinesHaveNoMatch(t *testing.T) {
+	const line, otherLine = "could not refresh the session because the server has refused the token", "login failed token=zq7"
+	const structuredLine = `{"msg":"` + line + `","err":"expired"}`
+	for name, testCase := range map[string]struct {
+		lines    []string // The first has the template.
+		isMasked bool
+	}{
+		"match in another template": {[]string{line, otherLine}, false},
+		"longer line":               {[]string{line + " again", otherLine}, false},
+		"message and error":         {[]string{structuredLine, otherLine}, false},
+		"match in one of its lines": {[]string{line, line + "=zq7"}, true},
+		"truncated line":            {[]string{line + " …", otherLine}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var rows []map[string]string
+			for _, body := range testCase.lines {
+				rows = append(rows, map[string]string{"body": body})
+			}
+			template := string(logtemplate.Append(nil, []byte(testCase.lines[0])))
+			document, _ := json.Marshal(map[string]any{"template": template, "evidence": []any{map[string]any{"rows": rows}}})
+			maskedDocument, _ := compileRules(t, redact.Rule{Pattern: `token=\w+`}).MaskJSON(document)
+			var actual struct{ Template string }
+			if err := json.Unmarshal(maskedDocument, &actual); err != nil || (actual.Template != template) != testCase.isMasked {
+				t.Errorf("template=%q and error=%v, expected is_masked=%t", actual.Template, err, testCase.isMasked)
+			}
+		})
+	}
+}

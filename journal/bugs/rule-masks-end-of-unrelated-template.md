@@ -1,6 +1,6 @@
 # A redaction rule masks the last words of an unrelated template
 
-Status: open
+Status: limit
 
 **Found by** an independent model tester.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** To find [values that a template has cut](template-keeps-words-of-value.md), `findCutTemplates` compares its last words, without `=` and `:`, with the matches in all texts of the report, not only in the lines of that template.
 
-**Attempts.** No fix was tried.
+**Fix.** A template is kept if the report quotes whole lines of it, and none has anything to mask. The report keeps those, so a mask in the template would hide nothing. The evidence of a log symptom has such lines.
 
-**Cost.** None: no fix was made.
+**Why the rest stays.** Without a line of the template, the report is the same whether its last words are innocent or start the value that another line has. Keeping them would leak that value.
 
-**Test.** `TestRuleKeepsATemplateWhoseLinesHaveNoMatch`, an expected failure.
+**Cost.** One more pass over a report with a full template and a match.
+
+**Test.** `TestRuleKeepsATemplateWhoseQuotedLinesHaveNoMatch`, which failed without the fix. `TestRuleKeepsATemplateWhoseLinesHaveNoMatch`, whose report quotes no line of the template, is an expected failure.
