@@ -3,12 +3,14 @@ package audit
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 )
@@ -79,4 +81,24 @@ func TestRemovedNodeStoresNoTextFromBeforeACompleteErasure(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSearchAfterAnErasureStoresNoErasedValue(t *testing.T) {
+	const address = "asha@example.com"
+	state, endTime := completeErasure(t, "alpha")
+	var violation error
+	store := Store{
+		Catalog: state, CheckCatalog: func(context.Context) error { return nil }, IsRemoved: func() bool { return false },
+		AcquireMaskers: func(context.Context, string) ([]*redact.Masker, func(), error) { return nil, func() {}, nil },
+		Ingest: func(_ context.Context, request ingest.Request) (ingest.Result, error) {
+			if bytes.Contains(request.Body, []byte(address)) {
+				violation = fmt.Errorf("the record has value=%s", address)
+			}
+			return ingest.Result{}, nil
+		},
+	}
+	if err := store.Write(t.Context(), []client.AuditRecord{{Time: endTime.Add(time.Minute), Tenant: "alpha", Body: address}}); err != nil {
+		t.Fatal(err)
+	}
+	knownbugtest.ExpectFailure(t, "later_search_stores_erased_value", violation)
 }

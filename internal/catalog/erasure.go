@@ -42,12 +42,17 @@ type Erasure struct {
 	AttributeHashes []uint64 `cbor:",omitempty"`
 	// HasUnfinishedMatches is true if it has ended after it has masked matches, and before it has masked their copies.
 	HasUnfinishedMatches bool `cbor:",omitempty"`
-	RevokesSnapshots     bool `cbor:",omitempty"`
-	Phase                ErasurePhase
-	Wait                 string `cbor:",omitempty"` // What it waits for, as a sentence for the operator.
-	StartedAt            int64  // Unix nanoseconds.
-	EndedAt              int64  `cbor:",omitempty"`
-	RowsMaskedAt         int64  `cbor:",omitempty"` // The end of ErasingRows. It is zero before model.Version060.
+	// RuleDigest identifies a repeat, from model.Version060 on. It outlasts the erasure only if hasUnmaskedCopies, and is
+	// too short to reveal a value.
+	RuleDigest uint16 `cbor:",omitempty"`
+	// IncompletePredecessor is the ID of findIncompletePredecessor at the completion, or zero.
+	IncompletePredecessor uint64 `cbor:",omitempty"`
+	RevokesSnapshots      bool   `cbor:",omitempty"`
+	Phase                 ErasurePhase
+	Wait                  string `cbor:",omitempty"` // What it waits for, as a sentence for the operator.
+	StartedAt             int64  // Unix nanoseconds.
+	EndedAt               int64  `cbor:",omitempty"`
+	RowsMaskedAt          int64  `cbor:",omitempty"` // The end of ErasingRows. It is zero before model.Version060.
 
 	// Step rises with each fence and each EndsStep, so that the command of an outdated coordinator fails.
 	Step uint32
@@ -202,7 +207,8 @@ type MaskCommand struct {
 
 // needsVersion060 reports whether c has a field that release 0.5.0 would ignore. c can be nil.
 func (c *ErasureCommand) needsVersion060() bool {
-	return c != nil && (c.Begin != nil && (c.Begin.AttributeHashes != nil || c.Begin.UnmatchedRules != 0 || c.Begin.HasOmittedMatches) ||
+	return c != nil && (c.Begin != nil && (c.Begin.AttributeHashes != nil || c.Begin.UnmatchedRules != 0 || c.Begin.HasOmittedMatches ||
+		c.Begin.RuleDigest != 0) ||
 		c.Progress != nil && c.Progress.HasLongerAddresses ||
 		c.Mask != nil && (c.Mask.MatchedRules != 0 || c.Mask.HasOmittedMatches ||
 			slices.ContainsFunc(c.Mask.SealedValues, func(value SealedValue) bool { return value.Kind != redact.KindValue })))
@@ -325,7 +331,13 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 }
 
 func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
+	if phase == ErasureComplete {
+		erasure.IncompletePredecessor = c.findIncompletePredecessor(erasure)
+	}
 	if phase >= ErasureComplete {
+		if !erasure.hasUnmaskedCopies() {
+			erasure.RuleDigest = 0
+		}
 		erasure.AttributeHashes, erasure.HasUnfinishedMatches = erasure.listUnfinishedAttributes(), erasure.hasUnfinishedMatches()
 	}
 	erasure.Phase, erasure.Step, erasure.Scan, erasure.Wait = phase, erasure.Step+1, ErasureScan{}, ""

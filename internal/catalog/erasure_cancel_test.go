@@ -103,3 +103,44 @@ func TestErasureAwaitsNoneThatHasBegunAfterItsScan(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatNamesTheErasureThatHasLeftCopies(t *testing.T) {
+	changedRows := Selector{Tenant: testTenant, Times: model.TimeRange{Start: 10, End: 20}}
+	for name, testCase := range map[string]struct {
+		hasOmittedValues bool
+		ruleDigest       uint16
+		startTime        int64
+		expectedID       uint64
+	}{
+		"same rules":           {true, 1, 0, testErasureID},
+		"other rules":          {true, 2, 0, 0},
+		"later rows":           {true, 1, 20, 0},
+		"complete predecessor": {false, 1, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			part := f.addMergedPart()
+			completeErasure := func(erasure Erasure) Erasure {
+				for erasure.IsRunning() {
+					f.mustApply(Command{Erasure: &ErasureCommand{ID: erasure.ID, Step: erasure.Step, EndsStep: true}})
+					erasure, _ = f.state.GetErasure(erasure.ID)
+				}
+				return erasure
+			}
+			first := Erasure{ID: testErasureID, RuleDigest: 1, Selector: Selector{Tenant: testTenant, Times: model.AllTime}}
+			f.mustApply(Command{Erasure: &ErasureCommand{Begin: &first}})
+			f.updateErasure(ErasureCommand{Mask: &MaskCommand{
+				Input: part.ID, Output: f.reservePart(1, model.Hot), MaskedRows: 1, ChangedRows: changedRows, HasOmittedValues: testCase.hasOmittedValues,
+			}})
+			if ended := completeErasure(first); (ended.RuleDigest != 0) != testCase.hasOmittedValues || ended.IncompletePredecessor != 0 {
+				t.Errorf("erasure=%+v, expected no predecessor, and a digest only with omitted values", ended)
+			}
+			repeat := first
+			repeat.ID, repeat.RuleDigest, repeat.Selector.Times.Start = first.ID+1, testCase.ruleDigest, testCase.startTime
+			f.mustApply(Command{Erasure: &ErasureCommand{Begin: &repeat}})
+			if actual := completeErasure(repeat).IncompletePredecessor; actual != testCase.expectedID {
+				t.Errorf("predecessor=%d, expected %d", actual, testCase.expectedID)
+			}
+		})
+	}
+}

@@ -57,3 +57,18 @@ func TestCanceledErasureLeavesNoDoubtAfterACompleteOne(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "canceled_erasure_makes_others_incomplete", violation)
 }
+
+func TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies(t *testing.T) {
+	rows := Selector{Tenant: testTenant, Times: model.AllTime}
+	first := Erasure{ID: 1, RuleDigest: 1, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1, HasOmittedValues: true}}
+	var state contents
+	state.Erasures = []Erasure{first}
+	if state.findIncompletePredecessor(&Erasure{ID: 2, RuleDigest: 1, Selector: rows}) != first.ID {
+		t.Fatal("a repeat with the same rules has no predecessor")
+	}
+	var violation error
+	if state.findIncompletePredecessor(&Erasure{ID: 2, RuleDigest: 2, Selector: rows}) == 0 {
+		violation = errors.New("a repeat that selects the same values with other rules is complete")
+	}
+	knownbugtest.ExpectFailure(t, "repeat_with_other_rules_is_complete", violation)
+}

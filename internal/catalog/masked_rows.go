@@ -139,7 +139,7 @@ func (e *Erasure) awaits(other *Erasure) bool {
 	if e.ID == other.ID || other.Phase >= DeletingCopies || e.RowsMaskedAt == 0 || other.StartedAt > e.RowsMaskedAt {
 		return false
 	}
-	return e.LacksValuesOf(other) || other.hasUnfinishedMatches() && e.Selector.IsLimited() && e.Selector.sharesRowsWith(&other.Selector)
+	return e.LacksValuesOf(other) || other.hasUnfinishedMatches() && e.Selector.sharesRowsWith(&other.Selector)
 }
 
 // ListAwaitedErasures returns those that can have to mask their derived data before erasure ends DeletingCopies.
@@ -161,6 +161,25 @@ func (c *contents) restartAwaitingDeletions(other *Erasure) {
 			c.setErasurePhase(erasure, DeletingCopies)
 		}
 	}
+}
+
+// hasUnmaskedCopies reports whether e has found that derived data can keep values of the rows that it has masked.
+// A repeat cannot find that again.
+func (e *Erasure) hasUnmaskedCopies() bool {
+	return e.MaskedRows > 0 && (e.HasOmittedValues || e.HasUnattributedMatches || len(e.LabelMatches.ListUnexplained()) > 0)
+}
+
+// findIncompletePredecessor returns the ID of an erasure with the rules of erasure that has masked some of its rows first,
+// and passes hasUnmaskedCopies. It returns zero without one.
+func (c *contents) findIncompletePredecessor(erasure *Erasure) uint64 {
+	for index := range c.Erasures {
+		other := &c.Erasures[index]
+		if other.ID != erasure.ID && other.RuleDigest != 0 && other.RuleDigest == erasure.RuleDigest && other.hasUnmaskedCopies() &&
+			other.StartedAt <= erasure.RowsMaskedAt && erasure.Selector.sharesRowsWith(&other.ChangedRows) {
+			return other.ID
+		}
+	}
+	return 0
 }
 
 // propagateCancel records in the running erasures that the values of canceled are deleted. It changes c.Erasures in place.

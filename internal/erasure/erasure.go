@@ -148,6 +148,9 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 		ID: record.ID, Selector: selector, SealedRules: sealRules(request.Rules, record.Key),
 		RevokesSnapshots: request.RevokesSnapshots, StartedAt: s.state.GetNewestEpoch().SealedAt,
 	}
+	if s.state.GetClusterVersion() >= model.Version060 {
+		erasure.RuleDigest = computeRuleDigest(request.Rules)
+	}
 	for index, rule := range request.Rules {
 		switch {
 		case s.state.GetClusterVersion() < model.Version060:

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -122,7 +121,7 @@ func TestErasureWithOmittedMatchesExaminesRuleStates(t *testing.T) {
 	for _, hasOmittedMatches := range []bool{false, true} {
 		erasure := catalog.Erasure{
 			Selector: catalog.Selector{Services: []string{"checkout"}, Times: model.AllTime}, Phase: catalog.ErasingDerived,
-			SealedRules: sealRules([]redact.Rule{{Pattern: `acct-\d+`}}, key), RowsMaskedAt: 2,
+			SealedRules: sealRules([]redact.Rule{{Pattern: `acct-\d+`}}, key), RowsMaskedAt: 2, RuleDigest: 1,
 		}
 		erasure.HasOmittedMatches = hasOmittedMatches
 		masker, err := openMasker(&erasure, key)
@@ -143,12 +142,41 @@ func TestMatchesOfALimitedErasureFitTheCatalogBeforeFinalization(t *testing.T) {
 	for index := range maxRuleValueCount + 1 {
 		collector.Values = append(collector.Values, redact.AttributeValue{Kind: redact.KindMatch, Text: fmt.Sprint("acct-", index)})
 	}
-	erasure := catalog.Erasure{Selector: catalog.Selector{Services: []string{"checkout"}, Times: model.AllTime}}
-	var violation error
-	if sent := selectNewValues(collector, &erasure, model.Version050); len(sent.Values) > maxRuleValueCount || sent.HasOmittedValues {
-		violation = fmt.Errorf("value_count=%d exceeds limit=%d, so the erasure is incomplete", len(sent.Values), maxRuleValueCount)
+	if sent := selectNewValues(collector, model.Version050); len(sent.Values) > maxRuleValueCount || sent.HasOmittedValues {
+		t.Errorf("value_count=%d exceeds limit=%d, so the erasure is incomplete", len(sent.Values), maxRuleValueCount)
 	}
-	knownbugtest.ExpectFailure(t, "many_matches_are_incomplete_before_finalization", violation)
+}
+
+// A node of release 0.5.0 collects no match of the rows that it masks.
+func TestErasureFromBeforeFinalizationLeavesNoMatchInAlerts(t *testing.T) {
+	key := redact.NewKey()
+	for name, testCase := range map[string]struct {
+		rowsMaskedAt int64
+		ruleDigest   uint16
+		isMasked     bool
+	}{
+		"before finalization":          {0, 0, true},
+		"finalization during the scan": {2, 0, true},
+		"after finalization":           {2, 1, false},
+	} {
+		erasure := catalog.Erasure{
+			Selector: catalog.Selector{Services: []string{"checkout"}, Times: model.AllTime}, Phase: catalog.ErasingDerived,
+			SealedRules:  sealRules([]redact.Rule{{Pattern: `acct-\d+`}}, key),
+			RowsMaskedAt: testCase.rowsMaskedAt, RuleDigest: testCase.ruleDigest, ErasureCounts: catalog.ErasureCounts{MaskedRows: 1},
+		}
+		masker, err := openMasker(&erasure, key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, document := range []string{
+			`{"Alerts":[{"service":"gateway","summary":"for acct-7"}]}`, `{"Findings":{"summary":"gateway declines acct-7"}}`,
+			`{"Alerts":[{"service":"checkout"},{"service":"gateway","summary":"for acct-7"}]}`,
+		} {
+			if actual, isMasked := masker.MaskJSON([]byte(document)); isMasked != testCase.isMasked {
+				t.Errorf("case=%q has document=%s, expected is_masked=%t", name, actual, testCase.isMasked)
+			}
+		}
+	}
 }
 
 type unregisteredCatalog struct{ Catalog }

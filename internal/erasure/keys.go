@@ -84,7 +84,8 @@ func openMasker(erasure *catalog.Erasure, key []byte) (*redact.Masker, error) {
 	// A result from before the end of the scan is masked with the other derived rows.
 	if erasure.Phase > catalog.ErasingRows && (erasure.MaskedRows > 0 || erasure.HasOmittedMatches) {
 		scope.UnmaskedUntil, scope.HasAllValues = math.MaxInt64, !erasure.HasOmittedValues
-		if scope.LacksMatches = erasure.RowsMaskedAt == 0; !scope.LacksMatches { // A node can lag behind the newest epoch.
+		scope.LacksMatches = erasure.RuleDigest == 0
+		if erasure.RowsMaskedAt != 0 { // A node can lag behind the newest epoch.
 			scope.UnmaskedUntil = erasure.RowsMaskedAt + int64(catalog.RecentEpochLifetime/4)
 		}
 	}

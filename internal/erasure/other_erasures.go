@@ -2,8 +2,11 @@ package erasure
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/redact"
@@ -46,4 +49,15 @@ func (s *Service) canShareValues(ctx context.Context, erasure, other *catalog.Er
 	return slices.ContainsFunc(values, func(value redact.AttributeValue) bool {
 		return value.Kind == redact.KindMatch && masker.MaskString(value.Text) != value.Text
 	}), err
+}
+
+// computeRuleDigest returns catalog.Erasure.RuleDigest. The order and the names of rules do not change it.
+func computeRuleDigest(rules []redact.Rule) uint16 {
+	texts := make([]string, len(rules))
+	for index, rule := range rules {
+		texts[index] = fmt.Sprintf("%q %t %q %d", rule.Pattern, rule.Luhn, strings.ToLower(rule.Value), redact.HashKey(rule.Attribute))
+	}
+	slices.Sort(texts)
+	digest := sha256.Sum256([]byte(strings.Join(slices.Compact(texts), "\n")))
+	return max(binary.BigEndian.Uint16(digest[:]), 1)
 }

@@ -42,3 +42,13 @@ func TestErasureAwaitsAnotherOnlyForItsOwnValues(t *testing.T) {
 		})
 	}
 }
+
+func TestRuleDigestDependsOnlyOnWhatRulesSelect(t *testing.T) {
+	digest := computeRuleDigest([]redact.Rule{{Value: "asha"}, {Attribute: "user.email"}})
+	if actual := computeRuleDigest([]redact.Rule{{Attribute: "User_Email", Name: "a"}, {Value: "Asha"}}); actual != digest {
+		t.Errorf("digest=%d for the same rules, expected %d", actual, digest)
+	}
+	if computeRuleDigest([]redact.Rule{{Value: "ravi"}, {Attribute: "user.email"}}) == digest {
+		t.Errorf("another value has digest=%d too", digest)
+	}
+}

@@ -9,17 +9,16 @@ import (
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
-// selectNewValues returns what a catalog.MaskCommand of erasure needs of collector under the cluster version.
-func selectNewValues(collector redact.ValueCollector, erasure *catalog.Erasure, version model.ClusterVersion) redact.ValueCollector {
+// selectNewValues returns what a catalog.MaskCommand needs of collector under the cluster version.
+func selectNewValues(collector redact.ValueCollector, version model.ClusterVersion) redact.ValueCollector {
 	if version >= model.Version060 {
 		return collector
 	}
-	// The catalog has one kind and no scan of results, so only a limited erasure has a use for its matches.
-	isLimited := erasure.Selector.IsLimited()
-	result := redact.ValueCollector{HasOmittedValues: collector.HasOmittedValues || isLimited && collector.HasOmittedMatches}
+	// The catalog has one kind, and no use for matches. See redact.Scope.LacksMatches.
+	result := redact.ValueCollector{HasOmittedValues: collector.HasOmittedValues}
 	for _, value := range collector.Values {
-		if value.Kind == redact.KindValue || value.Kind == redact.KindMatch && isLimited {
-			result.Values = append(result.Values, redact.AttributeValue{RuleIndex: value.RuleIndex, Text: value.Text})
+		if value.Kind == redact.KindValue {
+			result.Values = append(result.Values, value)
 		}
 	}
 	return result

@@ -205,7 +205,7 @@ func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {
 		return err
 	}
 	current, _ := s.state.GetErasure(s.Erasure.ID) // Without it, no value is known.
-	values := selectNewValues(s.values, &s.Erasure, s.state.GetClusterVersion())
+	values := selectNewValues(s.values, s.state.GetClusterVersion())
 	err = s.options.Catalog.UpdateErasure(ctx, catalog.ErasureCommand{
 		ID: s.Erasure.ID, Step: s.Erasure.Step,
 		Mask: &catalog.MaskCommand{

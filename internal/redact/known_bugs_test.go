@@ -2,12 +2,15 @@ package redact_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/logtemplate"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -72,4 +75,18 @@ func TestRuleKeepsATemplateWhoseLinesHaveNoMatch(t *testing.T) {
 	})
 	maskedDocument, _ := compileRules(t, redact.Rule{Pattern: `token=\w+`}).MaskJSON(document)
 	knownbugtest.ExpectFailure(t, "rule_masks_end_of_unrelated_template", checkAbsence(string(maskedDocument), "the "+redact.Mask))
+}
+
+func TestMaskOfALabelConfirmsNoGuess(t *testing.T) {
+	masker := compileRules(t, redact.Rule{Attribute: "cvv"})
+	maskLabel := func(value string) string {
+		payload := encodeSeries(map[string]string{"__name__": "m", "cvv": value})
+		maskedPayload, _ := masker.MaskPayload(otlp.FormatRemoteWrite1, model.Metrics, payload)
+		return string(maskedPayload)
+	}
+	var violation error
+	if stored := maskLabel("737"); maskLabel("737") == stored && maskLabel("738") != stored {
+		violation = errors.New("only the right guess gets the stored mask")
+	}
+	knownbugtest.ExpectFailure(t, "mask_confirms_guess", violation)
 }

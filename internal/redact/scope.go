@@ -18,7 +18,8 @@ type Scope struct {
 	UnmaskedUntil int64
 	// HasAllValues is true if the quoted values are all that the attribute rules have selected in the scope.
 	HasAllValues bool
-	// LacksMatches is true if a node of release 0.5.0, which collects no match, can have masked the rows.
+	// LacksMatches is true if the erasure has begun before model.Version060, when no match was collected. Derived data
+	// outside the scope then loses every match.
 	LacksMatches bool
 	// ResultTimes is those of the rows that rules have computed from the scope. See ForRuleRows.
 	ResultTimes model.TimeRange
@@ -60,7 +61,7 @@ func (m *Masker) ForResult(timeNanos int64) *Masker {
 	default:
 		return m.WithScope(Scope{
 			Services: scope.Services, HasAllValues: scope.HasAllValues, isResult: true, isRuleOutput: true,
-			needsCollectedMatch: !scope.LacksMatches,
+			LacksMatches: scope.LacksMatches, needsCollectedMatch: !scope.LacksMatches,
 		})
 	}
 }

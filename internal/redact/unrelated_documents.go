@@ -59,7 +59,7 @@ func (m *Masker) isUnrelatedAlert(value gjson.Result, context jsonContext) bool 
 
 // forCollectedValues returns a Masker of documents that masks only what the rows of the scope have had.
 func (m *Masker) forCollectedValues() *Masker {
-	result := m.WithScope(Scope{needsCollectedMatch: true})
+	result := m.WithScope(Scope{needsCollectedMatch: !m.scope.LacksMatches})
 	result.attributeKeys, result.documentValues, result.tenantRules = nil, nil, nil
 	return result
 }
@@ -76,7 +76,7 @@ func (m *Masker) maskUnrelatedAlert(alert gjson.Result, context jsonContext) []b
 // maskUnrelatedDocument masks an object that names no service of the scope. Its findings lose only the collected
 // values. An alert need not name its service, so the patterns apply to the other fields too.
 func (m *Masker) maskUnrelatedDocument(document gjson.Result) []byte {
-	resultMasker := m.WithScope(Scope{Services: m.scope.Services, HasAllValues: true, isResult: true})
+	resultMasker := m.WithScope(Scope{Services: m.scope.Services, HasAllValues: true, LacksMatches: m.scope.LacksMatches, isResult: true})
 	findingsMasker := m.forCollectedValues()
 	findingsMasker.documentValues = m.documentValues
 	return m.maskObjectFields(document, jsonContext{}, func(value gjson.Result, context jsonContext) *Masker {

@@ -27,7 +27,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An erasure waits for the snapshots of expired parts](later-snapshot-delays-erasure.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
-- [A limited erasure of over 256 matches is incomplete before `finalize-upgrade`](many-matches-are-incomplete-before-finalization.md)
 - [A new pod on a host without watermarks adds rows to a complete window](new-pod-without-watermarks-enters-complete-window.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
 - [A chance pause ends sparse failures](pause-ends-sparse-failures.md)
@@ -39,7 +38,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A restore forgets which parts can have resends](restore-forgets-order-of-resends.md)
 - [Rollup files keep the cells of expired rows](rollups-outlive-retention.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
-- [A redaction rule masks the last words of an unrelated template](rule-masks-end-of-unrelated-template.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
 - [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
 - [A log template keeps the first words of a value with a JSON escape](template-keeps-start-of-escaped-value.md)
@@ -88,11 +86,13 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Small cases of the read APIs](read-api-small-cases.md)
 - [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
+- [The repeat of an incomplete erasure was complete](repeat-of-incomplete-erasure-is-complete.md)
 - [A resend doubled the surviving lines of a batch that a merge had divided](resend-doubles-divided-batch.md)
 - [The resend of a lost batch is a duplicate of an equal batch](resend-matches-equal-batch.md)
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
 - [A revoked token can recover a cluster that has no catalog](revoked-token-works-without-catalog.md)
+- [A redaction rule masks the last words of an unrelated template](rule-masks-end-of-unrelated-template.md)
 - [A rule on `up` of a service without metrics ran 2 minutes behind](rule-waits-for-metrics-never-sent.md)
 - [A scale-down under falling demand stayed inconclusive](scale-down-under-falling-demand.md)
 - [Numbered batches without a source blocked their sender](sequence-without-source-blocks-stream.md)
@@ -526,6 +526,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A lost manifest file was reported as a start from old directories](lost-manifest-is-a-rollback.md)
 - [Lost nodes deleted objects that the survivors listed](lost-nodes-delete-objects.md)
 - [A lost object stopped an erasure for ever](lost-object-blocks-erasure.md)
+- [A limited erasure of over 256 matches was incomplete before `finalize-upgrade`](many-matches-are-incomplete-before-finalization.md)
 - [One batch with many services stopped all flushes](many-services-stop-all-flushes.md)
 - [Thousands of tenants exhausted a replacement node](many-tenants-kill-replacement-node.md)
 - [A series outlived its staleness marker beside a dead Prometheus](marker-beside-dead-replica-is-dropped.md)

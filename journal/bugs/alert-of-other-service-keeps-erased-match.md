@@ -13,7 +13,7 @@ The search for senders' names also collected values from the resources of unsele
 **Fix.** One rule in `redact/matches.go`: an erasure collects each match that it masks in a row, a card also as its digits, and derived data that can be from outside its scope loses exactly those.
 A match also counts if it only adds or lacks text around a collected one, such as a period, which another tester showed. Matches have their own limit. Above it the erasure is `incomplete` only if such data has kept a match.
 
-**Cost.** Up to 2 MiB more in the catalog while an erasure runs. Before `finalize-upgrade`, a limited erasure is `incomplete` above 256 matches.
+**Cost.** Up to 2 MiB more in the catalog while an erasure runs. It [starts at](many-matches-are-incomplete-before-finalization.md) `finalize-upgrade`.
 
 **Test.** `TestDerivedDataOutsideTheScopeLosesExactlyTheMatchesOfItsRows`, `TestLimitedErasureCollectsNoValueFromTheResourceOfAnotherService`, and on real processes
 `TestAlertOfAnotherServiceLosesOnlyTheMatchesOfTheErasedRows`, which failed without the fix.

@@ -1,6 +1,6 @@
-# A limited erasure of over 256 matches is incomplete before `finalize-upgrade`
+# A limited erasure of over 256 matches was incomplete before `finalize-upgrade`
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** Alerts of other services lose only the collected matches. Until finalization, the catalog must apply the limit of 0.5.0 to them, and has one flag for all omitted values.
 
-**Attempts.** None in code. Sending no matches would leave them in those alerts under `complete`, and a higher limit would make the replicas of the catalog differ.
+A node of 0.5.0 collects no match at all, so during a roll such an alert could also keep a value under `complete`. That was found by reading.
 
-**Cost.** None: no fix was made.
+**Fix.** An erasure that begins before finalization collects no matches, and masks every match in alerts and incidents, as 0.5.0 does, and as it already did in the states of rules. A higher limit would make the replicas of the catalog differ.
 
-**Test.** `TestMatchesOfALimitedErasureFitTheCatalogBeforeFinalization`, an expected failure.
+**Cost.** The [fix for the alerts of other services](limited-erasure-masks-alerts-of-other-services.md) applies to the matches of patterns, values and cards only from `finalize-upgrade` on.
+
+**Test.** `TestMatchesOfALimitedErasureFitTheCatalogBeforeFinalization` and `TestErasureFromBeforeFinalizationLeavesNoMatchInAlerts`, which failed without the fix.

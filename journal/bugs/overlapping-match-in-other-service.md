@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** Such an erasure is `incomplete` even if the text is another value. A copy such as the address of a row's match `to=ADDRESS` is reported instead of masked.
 
 **Test.** `TestMatchOfAnotherServiceThatOverlapsACollectedOneIsKeptAndReported`, which failed without the fix.
+
+**Why `incomplete` stays.** An alert about `2001:db8::1:5` is the same text whether a template has appended a port to the erased `2001:db8::1`, or that is another address. A mask is wrong in one case, and `complete` without one in the other.

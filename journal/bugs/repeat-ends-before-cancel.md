@@ -13,6 +13,6 @@ Both keys exist meanwhile, so it applies its rules to the matches of the other. 
 The awaited erasure is always in an earlier phase, so the waits form no cycle.
 
 **Cost.** A repeat lasts as long as the first is stuck, and its status names that one. `--revoke-snapshots` also revokes the snapshots for which a running erasure of the same rows waits at that time.
-A limited erasure can repeat `deleting_copies` when one of other values in its rows reaches that state.
+An erasure can repeat `deleting_copies` when one of other values in its rows reaches that state.
 
 **Test.** `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies`, on real processes, which failed without the fix, `TestRepeatAwaitsTheErasureThatHasCollectedItsValues` and `TestErasureAwaitsAnotherOnlyForItsOwnValues`.

@@ -4,7 +4,8 @@ Status: limit
 
 **Found by** a review of the documents.
 
-These were analyzed, and no fix was built. The first and the fourth have the expected failures `TestNameOfASenderIsMasked` and `TestFileIsTrimmedOnceItsOldestRowsHaveExpired`.
+These were analyzed, and no fix was built. Their expected failures are `TestNameOfASenderIsMasked`, `TestMaskOfALabelConfirmsNoGuess`, `TestDigestOfAMaskedBatchConfirmsNoGuess`,
+`TestFileIsTrimmedOnceItsOldestRowsHaveExpired` and `TestSearchAfterAnErasureStoresNoErasedValue`. The fifth case has none, because its copies are outside the cluster's files.
 
 | Case | Why it stays |
 |---|---|

@@ -77,6 +77,17 @@ func TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed(t *testing.T) {
 			t.Errorf("attribute=%s has erasure=%+v, expected reason=%q", attribute, erasure, reason)
 		}
 	}
+	expectedStateByID := map[string]string{} // Of the repeats, which find only masked rows.
+	for attribute, expectedState := range map[string]string{"login": client.ErasureIncomplete, "user.email": client.ErasureComplete} {
+		repeat, err := c.StartErasure(t.Context(), client.ErasureRequest{
+			ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Attribute: attribute}},
+		})
+		requireSuccess(t, err)
+		expectedStateByID[repeat.ID] = expectedState
+	}
+	for id, expectedState := range expectedStateByID {
+		c.waitForState(id, expectedState)
+	}
 	if series := c.listSeries("by_customer"); strings.Contains(series, address) || strings.Count(series, "REDACTED") != 1 {
 		t.Errorf("series=%s, expected one with a mask", series)
 	}

@@ -206,7 +206,7 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 	if entry.HasOmittedValues {
 		result.Remaining = append(result.Remaining,
 			fmt.Sprintf("the values that rules select by their context exceed value_count=%d, total_bytes=%d or "+
-				"size_bytes=%d (before finalize-upgrade 256 values, with the matches of a limited erasure), "+
+				"size_bytes=%d (before finalize-upgrade 256 values), "+
 				"so reports, incidents and audit records can quote a value without its key; "+
 				"the rows are masked",
 				redact.MaxQuotedValueCount, redact.MaxQuotedTotalBytes, redact.MaxQuotedValueBytes))
@@ -226,6 +226,10 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 		result.Remaining = append(result.Remaining,
 			"an earlier erasure has masked rows with one of the attributes, or with a pattern that has an anchor or a value group, and "+
 				"ended early, so notes, alerts and audit records can quote their values without the key or context; erase those by value")
+	}
+	if entry.IncompletePredecessor != 0 {
+		result.Remaining = append(result.Remaining, fmt.Sprintf("erasure id=%016x has masked rows with the same rules, and has "+
+			"left copies of their values, which no repeat can find; see its status", entry.IncompletePredecessor))
 	}
 	if entry.Phase == catalog.ErasureComplete {
 		result.UnmatchedRules = listRuleIndexes(entry.UnmatchedRules)
