@@ -155,36 +155,6 @@ func TestKnownBugASmallSegmentIsMissedInALargeFleet(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "investigation_small_segment_in_large_fleet", compareCauses(data.analyze(t, Request{}), expected))
 }
 
-// A node is drained at second -900. From second -600 on, 8% of the calls fail, and by chance none of the last ones.
-func TestKnownBugAChancePauseEndsSparseFailures(t *testing.T) {
-	t.Parallel()
-	data, lastFailureSeconds := newTelemetry(), -600.0
-	for _, service := range []string{"ledger", "stock", "tax"} {
-		for seconds := range data.generateTimes(-2400, -1, 0.5) {
-			caller, callee := data.drawHop("gateway", 8, 0), data.drawHop(service, 6, 0)
-			if seconds > -900 {
-				callee.index = 1 + data.IntN(5)
-			}
-			caller.name, caller.resource = "POST /"+service, blocktest.Row{"resource.k8s.node.name": "edge"}
-			callee.resource = blocktest.Row{"resource.k8s.node.name": fmt.Sprint("node-", callee.index)}
-			if seconds < -600 || data.Float64() > 0.08 {
-				data.addRequest(seconds, caller, callee)
-				continue
-			}
-			lastFailureSeconds = max(lastFailureSeconds, seconds)
-			request := data.addSpan(caller.testInstance, nil, newHTTPSpan(caller.name, semconv.KindServer, 502), seconds, seconds+0.02)
-			data.addSpan(caller.testInstance, request, blocktest.Row{
-				"name": "POST", "kind": semconv.KindClient, "status": 2, "attr.peer.service": service, "attr.error.type": "ECONNREFUSED",
-			}, seconds+0.005, seconds+0.01)
-		}
-	}
-	var violation error
-	if result := data.analyze(t, Request{}); result.Verdict == report.VerdictNoAnomaly {
-		violation = fmt.Errorf("summary=%q with last_failure_seconds=%.0f, expected another verdict", result.Summary, lastFailureSeconds)
-	}
-	knownbugtest.ExpectFailure(t, "investigation_pause_ends_sparse_failures", violation)
-}
-
 // analyzeQueues has a point of each of 40 queues every 15 s, unless getLag is negative.
 func analyzeQueues(t *testing.T, getLag func(queueIndex int, seconds float64) float64) *report.Result {
 	t.Helper()

@@ -29,7 +29,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A new pod on a host without watermarks adds rows to a complete window](new-pod-without-watermarks-enters-complete-window.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
-- [A chance pause ends sparse failures](pause-ends-sparse-failures.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
@@ -592,6 +591,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A panic in an RPC handler or over stored input stopped the node](panic-in-handler-stops-node.md)
 - [A partly copied keys file gave 401](partly-copied-keys-file-gives-401.md)
 - [The mask of a pattern divided a JSON escape](pattern-mask-breaks-json-escape.md)
+- [A chance pause ends sparse failures](pause-ends-sparse-failures.md)
 - [The watermark of a paused agent passed its applications' backlog](paused-agent-passes-its-backlog.md)
 - [A paused catalog leader completed windows and set the time back](paused-catalog-leader-clocks.md)
 - [A paused planner left both copies of a part on one node](paused-planner-leaves-both-copies-on-one-node.md)

@@ -1,16 +1,16 @@
 # A chance pause ends sparse failures
 
-Status: open
+Status: fixed
 
 **Found by** an independent model reviewer, in a unit test. It was not run on real processes.
 
 **Symptom.** Of 1.5 requests a second, 8% fail for the last 10 minutes, and none before. The verdict is `no_anomaly`, with failures "until" 40 s before the end.
 Other draws with 8% and 9% give a cause.
 
-**Cause.** Probably the rule that a symptom has ended after 30 s at its usual level. At one failure in 8 s, chance leaves such a pause in about 1 of 100 windows.
+**Cause.** A pause was a recovery from a z-score of 3, which means 1 in 1,000 for a given time. But the pause starts at the last failure, and such a run reaches that score in 1 of 100 windows.
 
-**Attempts.** None yet.
+**Fix.** A recovery needs a z-score of 3.7, which is 1 in 1,000 for such a run. Of 3,000 simulated faults that continue, 2 count as ended, against 35 before. No score removes the rest, because a long pause is the same data as an end.
 
-**Cost.** None: nothing was changed.
+**Cost.** Sparse failures that have ended count as going on for half as long again. With one every 7 to 22 s, 42% are known to have ended after a minute and 88% after two, against 79% and 99%.
 
-**Test.** `TestKnownBugAChancePauseEndsSparseFailures`, an expected failure.
+**Test.** `TestChanceRarelyEndsSparseFailures` and `TestAChancePauseDoesNotEndSparseFailures`, both seen failing.

@@ -51,6 +51,13 @@ func (s *scanner) isPause(series Series, earlier, later Interval, minDuration ti
 	return s.GetDuration(later) >= minDuration && s.test.hasZ(series.Sum(earlier), series.Sum(later), minPauseZ)
 }
 
+// isRecovery is isPause for the cells after the last bad record of earlier. Chance gives such a run the z-score z with the
+// probability exp(-z*z/2), so minRecoveryZ ends one continuing fault in 1,000, as minPauseZ does at a given time.
+func (s *scanner) isRecovery(earlier, later Interval, minDuration time.Duration) bool {
+	const minRecoveryZ = 3.7
+	return s.GetDuration(later) >= minDuration && s.test.hasZ(s.series.Sum(earlier), s.series.Sum(later), minRecoveryZ)
+}
+
 // separatesEpisodes is isPause for cells that could have been anywhere in earlier. It pays for that search, because a
 // long episode of a sparse series has runs of good records by chance.
 func (s *scanner) separatesEpisodes(series Series, earlier, later Interval) bool {
@@ -82,13 +89,13 @@ func (s *scanner) fitEpisodes(shift *Shift) (episodeCount int) {
 	shift.Cells = Interval{episodes[0].First, episodes[len(episodes)-1].End}
 	if len(episodes) == 1 { // The level of the step was diluted by the time after the episode.
 		boundary := s.test.getBoundary(shift.Baseline, s.sumCells(shift.Cells).GetLevel())
-		if core := findMaxExcess(s.series, &s.test, shift.Cells, boundary); s.isPause(s.series, shift.Cells,
+		if core := findMaxExcess(s.series, &s.test, shift.Cells, boundary); s.isRecovery(shift.Cells,
 			Interval{shift.Cells.End, rest.End}, recoveryDuration) && !core.IsEmpty() {
 			shift.Cells = core
 		}
 	}
 	shift.LikelyEnd = s.GetTimes(shift.Cells).End
-	if shift.IsOngoing = !s.isPause(s.series, shift.Cells, Interval{shift.Cells.End, rest.End}, recoveryDuration); shift.IsOngoing {
+	if shift.IsOngoing = !s.isRecovery(shift.Cells, Interval{shift.Cells.End, rest.End}, recoveryDuration); shift.IsOngoing {
 		shift.Cells.End = rest.End
 	}
 	return len(episodes)

@@ -157,3 +157,29 @@ func TestScanFindsOldFaultsOfSparseSeries(t *testing.T) {
 		}
 	}
 }
+
+// Of 1.5 requests a second, 3 to 10% fail from 10 minutes before the end.
+func TestChanceRarelyEndsSparseFailures(t *testing.T) {
+	const caseCount = 3000
+	test := Test{Distribution: Binomial, MinRatio: 2, MinDifference: 0.005, MaxDifference: 0.1, IsFailureShare: true}
+	countEnded := func(healthyCellCount int) (endedCount int) {
+		for seed := range uint64(caseCount) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			series, share := make(Series, familyCellCount), 0.03+0.07*random.Float64()
+			for cell := range series {
+				for ; series[cell].Weight < 15; series[cell].Weight++ {
+					if age := familyCellCount - cell; healthyCellCount < age && age <= 60 && random.Float64() < share {
+						series[cell].Sum++
+					}
+				}
+			}
+			if shift := newFamilyTimeline().Scan(series, test); shift.IsSignificant() && !shift.IsOngoing {
+				endedCount++
+			}
+		}
+		return endedCount
+	}
+	if continuingCount, endedCount := countEnded(0), countEnded(24); continuingCount > caseCount/500 || endedCount < caseCount*95/100 {
+		t.Errorf("%d continuing and %d ended faults of %d count as ended, expected at most 0.2%% and at least 95%%", continuingCount, endedCount, caseCount)
+	}
+}
