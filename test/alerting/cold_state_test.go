@@ -38,9 +38,12 @@ func TestNewIncidentsAndGroupsNeedNoColdRecord(t *testing.T) {
 		requireSuccess(t, err)
 	}
 	putGroups("old", 20)
+	putGroups("recreated", 5)
 	_, err = store.CreateIncident(t.Context(), client.IncidentUpdate{Title: "Old"})
 	requireSuccess(t, err)
 	waitForEvaluation(t, store, time.Now())
+	requireSuccess(t, store.DeleteRuleFile(t.Context(), "recreated"))
+	time.Sleep(5 * time.Second)
 	requireSuccess(t, store.Compact(t.Context()))
 	time.Sleep(45 * time.Second)
 	requireSuccess(t, store.Compact(t.Context()))
@@ -56,6 +59,7 @@ func TestNewIncidentsAndGroupsNeedNoColdRecord(t *testing.T) {
 		})
 	}
 	putGroups("new", 5)
+	putGroups("recreated", 5)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if created, err := store.CreateIncident(ctx, client.IncidentUpdate{Title: "New"}); err != nil || created.ID != 2 {
