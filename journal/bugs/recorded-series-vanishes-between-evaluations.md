@@ -12,7 +12,11 @@ Found by an independent model tester.
 reaches the previous evaluation, so the warning appears only when a series is missing. The series itself is still absent. Evaluating earlier
 would give samples that lack data. Repeating the last sample would change `sum_over_time` and `count_over_time`. A longer lookback for
 recorded series near the newest epoch would show it, but needs a lookback for each series in every path of the PromQL engine, and was not
-tried. Adding the previous samples in the API instead would make a read differ from its repetition under the same snapshot, because no epoch has the schedule of the rules.
+tried.
+
+**Failed attempt.** The API added the previous samples at the time of the due evaluation, as an overlay. On real processes the series was then present. But the same query under the returned snapshot lacked it,
+against the promise of identical results, because no epoch has the schedule of the rules. `count_over_time` of that series in the same expression was 2 instead of 1, and `timestamp` gave the time of a sample
+that was never stored. A fix needs that schedule in each epoch, and the lookback for each series.
 
 **Limit.** A query that names a snapshot has no warning, since that depends on the present. Nor has a selector in a subquery, or a group
 that is more than `max_wait` and a minute behind.
