@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sort"
 	"strings"
 	"time"
 
@@ -89,6 +90,27 @@ func printCells(output io.Writer, table [][]string) {
 		for index, cell := range cells {
 			cells[index] = textform.EscapeControlCharacters(cell)
 		}
+		shortenCells(cells)
 		fmt.Fprintln(output, strings.Join(cells, "\t"))
+	}
+}
+
+// shortenCells cuts the longest of cells to one length, so that a line of maxLineBytes has every column.
+func shortenCells(cells []string) {
+	const ellipsis, minCellBytes = "…", 40 // No time, number or ID is cut.
+	measureLine := func(cellBytes int) int {
+		lineBytes := len(cells) - 1
+		for _, cell := range cells {
+			lineBytes += min(len(cell), cellBytes)
+		}
+		return lineBytes
+	}
+	cellBytes := minCellBytes + sort.Search(maxLineBytes, func(addedBytes int) bool {
+		return measureLine(minCellBytes+addedBytes+1) > maxLineBytes
+	})
+	for index, cell := range cells {
+		if len(cell) > cellBytes {
+			cells[index] = strings.ToValidUTF8(cell[:cellBytes-len(ellipsis)], "") + ellipsis
+		}
 	}
 }

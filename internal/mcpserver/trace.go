@@ -52,6 +52,7 @@ func (t tools) getTrace(ctx context.Context, input traceInput, output io.Writer)
 			"start_time", "span_id", "parent_span_id", "service", "host", "name", "status", "status_message", "outcome",
 		},
 	}, input.timeRange)
+	printCoverage(output, &result)
 	if err != nil || len(result.Rows) == 0 {
 		fmt.Fprintln(output, "No span in the range has this trace ID.")
 		return err

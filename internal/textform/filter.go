@@ -39,11 +39,16 @@ func ParseFilter(text string) (client.Filter, error) {
 	return filter, nil
 }
 
+var errMissingValue = errors.New(`a value is missing; write "" for the empty string`)
+
 func buildFilter(field, operator, operand string) (client.Filter, error) {
 	filter := client.Filter{Field: field, Op: operator}
 	text, isQuoted := removeQuotes(operand)
 	if !isQuoted && conjunctionPattern.MatchString(operand) {
 		return filter, errors.New("a filter has one condition; repeat --filter, use 'in', or quote the value")
+	}
+	if operand == "" && !strings.HasSuffix(operator, "exists") {
+		return filter, errMissingValue
 	}
 	switch operator {
 	case "exists", "not exists":
@@ -117,7 +122,7 @@ func parseFilterValue(field, text string) ([]any, error) {
 	}
 	switch {
 	case text == "":
-		return nil, errors.New(`a value is missing; write "" for the empty string`)
+		return nil, errMissingValue
 	case syntaxPattern.MatchString(text):
 		return nil, fmt.Errorf("value=%q is ambiguous; quote it if it is literal, use 'in' for a list "+
 			"and =~ for a pattern, or repeat --filter for another condition", text)

@@ -44,3 +44,14 @@ func TestIncompleteCoverageHasItsStatus(t *testing.T) {
 		t.Errorf("output=%q, expected the suffix %q", output.String(), expected)
 	}
 }
+
+func TestBlankOperandOfAFilterNeedsQuotes(t *testing.T) {
+	for _, prefix := range []string{"body contains ", "body =~ ", "body regex ", "body = ", "body in "} {
+		if filter, err := ParseFilter(prefix); err == nil {
+			t.Errorf("text=%q gives filter=%+v, expected an error", prefix, filter)
+		}
+		if _, err := ParseFilter(prefix + `""`); err != nil {
+			t.Error(err)
+		}
+	}
+}

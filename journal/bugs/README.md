@@ -157,6 +157,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A merge with 14,040 cold outputs never committed](backfill-merge-never-commits.md)
 - [A backup just after a recovery advised a restore](backup-after-recovery-advises-restore.md)
 - [`admin backup` succeeded without a restore point](backup-succeeds-without-batches.md)
+- [A blank filter matched every record, and MCP omitted counts and coverage](blank-filter-and-mcp-omissions.md)
 - [The first node that got a bucket moved all old parts there](bucket-added-by-rolling-restart.md)
 - [A bucket outage made queries avoid healthy nodes](bucket-outage-marks-nodes-failed.md)
 - [The bucket survey hid the node's own error](bucket-survey-hides-error.md)

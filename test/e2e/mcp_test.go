@@ -74,7 +74,7 @@ func TestMCPClientFollowsAnIncident(t *testing.T) {
 		snapshot := fmt.Sprintf(`"snapshot": %q`, callTool("pin_snapshot", "", `Snapshot: (\w+)`))
 		traceID := callTool("investigate", snapshot, `(?s)Verdict:  cause_found.*service.version=`+version+`.*Example trace: (\w+)`)
 		scope := fmt.Sprintf(`%s, "signal": "traces", "filter": ["service=%s"]`, snapshot, cause.Service)
-		callTool("get_trace", fmt.Sprintf(`%s, "trace_id": %q`, snapshot, traceID), cause.Service+`: .*, ERROR on host=`)
+		callTool("get_trace", fmt.Sprintf(`%s, "trace_id": %q`, snapshot, traceID), `^Coverage: (?s:.*)`+cause.Service+`: .*, ERROR on host=`)
 		callTool("compare", scope+`, "selection": {"filter": ["status = error"]}`, `resource.service.version = "`+version+`"`)
 		callTool("query", scope+`, "group_by": ["version"], "order_by": "max(start_time)", "aggregates": ["count_distinct(host)"]`,
 			`(?s)^Coverage: .*\n`+version+`\t\d+\t`)
