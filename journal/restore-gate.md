@@ -20,6 +20,9 @@ which covers telemetry, changes, reports, incidents, rule state and the audit; w
 | Listings lag | A backup also writes the fixed key `has-backups` and reads it back. If that or any cluster's marker exists, only current listings can clear the flag. Waiting for those at every creation would cost each new cluster 15 s on the simulator. |
 | Down, or slower than 5 s | Refusals until it answers. This is the cost in availability; senders retry. |
 
+That last row narrows the promise that ingest continues in any outage of the bucket, and no rule keeps both. While the bucket does not answer, a cluster that replaces a lost one and a first cluster have the same
+state and requests. If they take writes, the former loses incidents and rules at its restore, or stores unmasked values. Only the operator knows which it is, and says so with `admin start-empty`, which needs no bucket.
+
 A cluster can still take writes before a restore: after `start-empty`, if it got its bucket later, or if it combines two backups. Rows, changes, reports and the audit
 combine. For the other kinds, the restore refuses if both sides have some for one tenant. It flushes first, and the catalog repeats the check, so only a first incident in the
 milliseconds between that flush and the import escapes it.

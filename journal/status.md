@@ -21,7 +21,7 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. A reviewer calls these n
 - P18 and P163: without the catalog, a sender with a sign-in token gets 503.
 - P165: a node that stops without the catalog loses the text of its audit records.
 - P169: an address inside a longer one is kept, and the erasure is `incomplete`.
-- P21 and P71: a new cluster waits for its bucket, and a backup for uploads.
+- P21 and P71: a new cluster [waits for its bucket](restore-gate.md), and a backup [for uploads](bugs/restore-ignores-missing-objects.md). A whole restore and a true success need both.
 
 ## Worst open bugs
 
@@ -107,7 +107,6 @@ A case took 137 to 156 ms, and 161 to 174 ms. Both have 88 of 96 first causes ri
 - `internal/tier/mover` is not under the race detector: its tests have timeouts of under 2 s, which many then miss. One of them also failed once at a load average of 1,000.
 - The race detector's runtime crashed once in a `synctest` simulation of the limit on investigations, as in golang/go#78156. Those tests run without it. Other packages still combine the two.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.
-- `TestRecoveredShardResumesItsStreams` has only three voters.
 - Not every fix has a test that was seen to fail, or a rerun on real processes. The costs in 107 bug files were inferred from their diffs, not measured.
 - Some fixes are a rule or threshold for one kind of example: a host's 80% of the bad calls, the 6 minutes and 1% of a limit, the words of a rate's name, the young pools of a JVM, and the dialing prefixes, escapes and
   records of C# in `internal/redact`. Few special cases were deleted: since 0.5.0, `investigate` has grown from 34,024 to about 39,000 lines, and `redact` from 2,221 to about 5,800.

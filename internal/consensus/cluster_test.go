@@ -112,6 +112,7 @@ type testCluster struct {
 	appliedEntries  sync.Map
 	mayDiverge      atomic.Bool // The test exceeds the fault model.
 	leaderTerms     sync.Map
+	newAddresses    sync.Map // By node ID, for Options.ResolveAddress.
 }
 
 // startCluster starts nodeCount nodes and creates testGroup on the first three.
@@ -180,6 +181,10 @@ func (n *testNode) open() (*Host, error) {
 		IsNodeLost: isLost, IsNodeRetired: isLost,
 		FetchOutsideStamp: fetchOutsideStamp, OutsideStampDelay: n.outsideStampDelay,
 		OnSpareChange: func(sizeBytes int64) { n.spareBytesSum.Add(sizeBytes) },
+		ResolveAddress: func(id model.NodeID) string {
+			address, _ := n.cluster.newAddresses.LoadOrStore(id, "")
+			return address.(string)
+		},
 		ListZoneNodes: func() []model.Peer {
 			if peer := n.zonePeer.Load(); peer != nil {
 				return []model.Peer{*peer}

@@ -53,12 +53,13 @@ func (g *partialGroup) isBesideDivision(rowTime int64) bool {
 
 // listDividedServices returns the services that a merge can have divided between one of survivingParts and a lost part:
 // those with which one of its outputs ends and another starts. The outputs of one merge have the same AllRowsEpoch.
+// So have all parts of a restore, which therefore show no division.
 func listDividedServices(survivingParts []*catalog.Part, losses []lostParts) (services []string) {
 	for _, lost := range losses {
 		for _, lostPart := range lost.parts {
 			for _, survivingPart := range survivingParts {
 				if lostPart.Kind != catalog.Rewritten || survivingPart.Kind != catalog.Rewritten ||
-					lostPart.AllRowsEpoch != survivingPart.AllRowsEpoch {
+					lostPart.AllRowsEpoch != survivingPart.AllRowsEpoch || canBeRestored(lostPart) {
 					continue
 				}
 				services = appendSharedBoundary(services, lostPart, survivingPart)

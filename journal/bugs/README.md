@@ -62,6 +62,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An erasure of many distinct values is incomplete](erasure-incomplete-above-256-values.md)
 - [Records beyond the lateness bounds were no stated gap](first-late-record-is-no-gap.md)
 - [A forgotten stream could not continue its sequence after the retention](forgotten-stream-loses-its-sequence.md)
+- [A node with a frozen data directory cannot exit](frozen-data-directory-blocks-exit.md)
 - [Completely full disks need an operator](full-disks-need-operator.md)
 - [Windows were complete without the batches that a cut-off node refused](history-cut-off-node-completes-windows.md)
 - [The change of a host without spans is the trigger of another host's fault](investigation-change-of-host-without-spans.md)
@@ -107,6 +108,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An erased value was masked inside the values of other people](value-is-masked-inside-another.md)
 - [Values stay in senders' names, hashes, rollups and outside copies](values-that-masks-cannot-reach.md)
 - [A VM that is reverted with its memory can lose batches](vm-reverted-with-memory.md)
+- [A warm part is unreadable while its node and the bucket are down](warm-part-unreadable.md)
 
 ## Fixed
 

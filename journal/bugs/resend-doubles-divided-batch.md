@@ -10,11 +10,11 @@ Status: limit
 
 **Fix.** If a lost and a surviving output of one merge meet in their service, found rows count if they are a prefix or a suffix of that group with all rows of two different times.
 At first any lost part of those times sufficed. An independent model tester then lost the health checks that a concurrent batch repeats (`equal_prefix_is_not_resent`).
-A part that a recovery has dropped, or whose neighbor was merged again, shows no division, so its resend doubles those lines as in 0.5.0.
+A part that was restored, that a recovery has dropped, or whose neighbor was merged again, shows no division, so its resend doubles those lines as in 0.5.0.
 
 **Why one time stays** (`resend_doubles_one_time_of_divided_batch`). The lines of the first or last time are the same data as those that the sender's neighboring batch repeats, and a merged row has no batch identity.
 Counting them would lose that batch's lines. A merge cannot avoid the division either, since it copies blocks that hold all origins of a service.
 
-**Cost.** None in speed or format. A restore or a manifest file gives the parts of different merges one epoch. If two of those meet in a service, equal lines of a concurrent batch of the same origin at two such times count as the batch's own.
+**Cost.** None in speed or format. The parts of a manifest file get one epoch when one of them is lost. If two of those meet in a service, equal lines of a concurrent batch of the same origin at two such times count as the batch's own.
 
 **Test.** `TestRowsOfABatchThatAMergeHasDividedAreFoundBesideALostOutput` failed without the fix, and `TestLinesThatNeighboringBatchesRepeatDoNotCountAsStored` is its opposite. `TestLinesThatAConcurrentBatchRepeatsDoNotCountAsStored` failed with the first form. `TestFirstTimeOfADividedBatchIsFoundBesideALostOutput` is expected to fail.

@@ -21,6 +21,12 @@ same holds for an old disk alone. An election in one case is thus a loss in the 
 **With five voters.** An independent model tester found this on six nodes in three zones. Zone a is off, b1 reboots 6 s later, and the process of c1 restarts while b1
 is down. The catalog answers 503 until zone a returns, although b2 and c2 never stopped. Rebooting b1 and c1 together does the same, and rebooting them in turn does not.
 `confirmSuspension` needs all witnesses of b1's [suspension](../reboot-during-a-zone-outage.md), a witness keeps it in memory only, and no later boot announces it again.
-No fix was tried for this case, and the argument above is not shown to cover it.
+
+**Not waiting there loses data.** Let X be b1, B the restarted witness and C the other. X suspends a1 and a2, and D is a copy of its disk. C is cut off, a1 and a2 return, and B releases the suspension and stops.
+X, a1 and a2 acknowledge a batch and fail. B starts, and X starts from D. C confirms the suspension and B has none, as in the harmless history, so whatever ends the wait there loses this batch with one old disk.
+`TestRejoinWithoutARestartedWitnessWouldLoseAnEntry` has that history and its loss. Two reboots at once give the same reports.
+
+This holds while witnesses keep suspensions in memory. One that saved each release before its response could confirm after a restart of its process, which the stamp in `/dev/shm` shows.
+After a reboot its disk could lack the release, so two old disks would lose the batch even beside a running witness. That is a new record in the log of each node, and was not built.
 
 **Tests.** `TestMajorityThatRestartsTogetherNeedsNoOperator` and `TestWitnessRestartDuringARebootBesideTwoSilentVotersNeedsNoOperator`, both expected to fail.

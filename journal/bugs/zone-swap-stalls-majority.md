@@ -31,8 +31,11 @@ The wait ends when B or C returns, or is declared lost.
 
 **With two nodes in each zone.** An independent model tester found this on six nodes. Zone a is cut off, X's third witness pauses for 5 s, zone b is cut off 1 s before it
 resumes, and zone a returns. The catalog then has no leader, while `/ready` answers 200 on all four connected nodes. Without the pause, the group continues.
-`needsOtherZoneWitness` releases the suspension when the third witness is silent, and the next one has only B and C as witnesses. No fix was tried for this case, and the
-argument above, which assumes that X is alone in its zone, is not shown to cover it.
+`needsOtherZoneWitness` releases the suspension when the third witness is silent, and the next one has only B and C as witnesses.
+
+The argument above covers it. While that node W is silent, X's reboot must continue with only B and C, as if X were alone. W's return adds nothing, because it can fail with X, a1 and a2 after their acknowledgement,
+and B and C never learn of it. `TestReleaseByALateZoneWitnessWouldLoseAnEntry` ends the suspension at W's return, and loses an acknowledged entry with one old disk.
+Keeping the silent W as a witness would end this wait, but make X's reboot wait for W for as long as W is down. That exchanges one wait after three faults for another.
 
 **Cost.** None known; not measured. The failed attempt was not kept.
 

@@ -226,7 +226,12 @@ func checkLateBatchesAreStated(t *testing.T, isRestarted bool) {
 	waitForLoss(true)
 }
 
-func TestRecoveredShardResumesItsStreams(t *testing.T) {
+func TestRecoveredShardResumesItsStreams(t *testing.T) { checkRecoveredStreams(t, 3) }
+
+func TestRecoveredShardOfFiveVotersResumesItsStreams(t *testing.T) { checkRecoveredStreams(t, 5) }
+
+// checkRecoveredStreams loses a bare majority of the voters, while the logs of all others lag.
+func checkRecoveredStreams(t *testing.T, voterCount int) {
 	testCases := []struct {
 		name             string
 		isFlushed        bool // Batches 1 to 5, of which the survivor's log has 3.
@@ -239,17 +244,23 @@ func TestRecoveredShardResumesItsStreams(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			c := startCluster(t, "cluster: {flush_interval: 1h, replacement_delay: 1h, shard_voters: 3}",
-				"catalog,warm", "catalog,warm", "catalog,warm", "hot", "hot", "hot")
-			observer, lagging, lost, start := c.nodes[0], c.nodes[3], c.nodes[4:], time.Now().Add(-warmAge)
+			c := startCluster(t, fmt.Sprintf("cluster: {flush_interval: 1h, replacement_delay: 1h, shard_voters: %d}", voterCount),
+				append(slices.Repeat([]string{"catalog,warm"}, 3), slices.Repeat([]string{"hot"}, voterCount)...)...)
+			voters := c.nodes[3:]
+			observer, lagging, lost, start := c.nodes[0], voters[:voterCount/2], voters[voterCount/2:], time.Now().Add(-warmAge)
+			c.waitForStatus(observer, func(status client.Status) bool {
+				return !slices.ContainsFunc(status.Shards, func(shard client.ShardStatus) bool { return len(shard.Voters) != voterCount })
+			})
 			for sequence := uint64(1); sequence <= 7; sequence++ {
 				if c.sendNumberedBatch(observer, sequence, start); sequence == 3 {
 					c.waitForRowCount(observer, 3)
-					lagging.Kill()
-					lagging.start()
-					c.waitUntilReady(lagging) // It has reached the cut.
-					lagging.Kill()
-					c.waitUntilDown(observer, lagging) // No replica moves while a voter is down.
+					for _, member := range lagging {
+						member.Kill()
+						member.start()
+						c.waitUntilReady(member) // It has reached the cut.
+					}
+					killNodes(lagging...)
+					c.waitUntilDown(observer, lagging...) // No replica moves while a voter is down.
 					c.addSpareNodes()
 				}
 				if sequence == 5 && testCase.isFlushed {
@@ -259,7 +270,9 @@ func TestRecoveredShardResumesItsStreams(t *testing.T) {
 			c.waitForRowCount(observer, 7)
 			killNodes(lost...)
 			if testCase.hasSurvivor {
-				lagging.start()
+				for _, member := range lagging {
+					member.start()
+				}
 			} else {
 				lost = c.nodes[3:]
 			}

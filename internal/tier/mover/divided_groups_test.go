@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -73,6 +74,20 @@ func TestLinesThatAConcurrentBatchRepeatsDoNotCountAsStored(t *testing.T) {
 	s := newLossScenario(t, Options{})
 	batch := s.buildTicks(0, 4, 1)
 	s.storeBesideLoss(s.buildTicks(0, 3, 1), batch)
+	if count := s.countStoredLines(batch); count != 0 {
+		t.Errorf("stored_count=%d, expected 0", count)
+	}
+}
+
+func TestRestoredPartsShowNoDivision(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	batch := s.buildTicks(0, 4, 1)
+	s.storeBesideLoss(s.buildTicks(0, 3, 1), batch)
+	for _, node := range s.nodes {
+		node.stopMover()
+	}
+	parts := s.listLiveParts()
+	parts[1].Level, parts[1].AllRowsEpoch = catalog.FinalLevel, parts[0].AllRowsEpoch // As after a restore.
 	if count := s.countStoredLines(batch); count != 0 {
 		t.Errorf("stored_count=%d, expected 0", count)
 	}
