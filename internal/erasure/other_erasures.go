@@ -31,7 +31,9 @@ func (s *step) checkOtherErasures(ctx context.Context) error {
 
 // canShareValues reports whether erasure can select a value that the running erasure other has masked.
 func (s *Service) canShareValues(ctx context.Context, erasure, other *catalog.Erasure) (bool, error) {
-	if erasure.LacksValuesOf(other) || other.HasOmittedMatches {
+	// Without a limit, erasure masks every match in derived data, and needs only the result of a predecessor.
+	canLackMatches := other.HasOmittedMatches && (erasure.Selector.IsLimited() || erasure.RuleDigest == other.RuleDigest)
+	if erasure.LacksValuesOf(other) || canLackMatches {
 		return true, nil
 	}
 	masker, err := s.getMasker(ctx, erasure)

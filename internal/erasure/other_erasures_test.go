@@ -11,14 +11,16 @@ import (
 func TestErasureAwaitsAnotherOnlyForItsOwnValues(t *testing.T) {
 	const address = "asha@example.com"
 	for name, testCase := range map[string]struct {
-		rule                        redact.Rule
-		hasOmittedMatches, expected bool
+		rule                                     redact.Rule
+		hasOmittedMatches, isUnlimited, expected bool
 	}{
-		"same value":      {redact.Rule{Value: address}, false, true},
-		"other pattern":   {redact.Rule{Pattern: `\w+@`}, false, true},
-		"other value":     {redact.Rule{Value: "ravi@example.com"}, false, false},
-		"cards":           {redact.Rule{Luhn: true}, false, false},
-		"omitted matches": {redact.Rule{Luhn: true}, true, true},
+		"same value":                       {redact.Rule{Value: address}, false, false, true},
+		"other pattern":                    {redact.Rule{Pattern: `\w+@`}, false, false, true},
+		"other value":                      {redact.Rule{Value: "ravi@example.com"}, false, false, false},
+		"cards":                            {redact.Rule{Luhn: true}, false, false, false},
+		"omitted matches":                  {redact.Rule{Luhn: true}, true, false, true},
+		"omitted matches without a limit":  {redact.Rule{Luhn: true}, true, true, false},
+		"omitted matches of the same rule": {redact.Rule{Pattern: `\S+@\S+`}, true, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys, _ := openKeyStore(t.TempDir())
@@ -31,12 +33,17 @@ func TestErasureAwaitsAnotherOnlyForItsOwnValues(t *testing.T) {
 				}
 				return &catalog.Erasure{
 					ID: id, Selector: catalog.Selector{Services: []string{"checkout"}, Times: model.AllTime},
+					RuleDigest:  computeRuleDigest([]redact.Rule{rule}),
 					SealedRules: sealRules([]redact.Rule{rule}, record.Key), SealedValues: sealValues(values, nil, record.Key),
 				}
 			}
 			other := createErasure(1, redact.Rule{Pattern: `\S+@\S+`}, redact.AttributeValue{Kind: redact.KindMatch, Text: address})
 			other.HasOmittedMatches = testCase.hasOmittedMatches
-			if actual, err := service.canShareValues(t.Context(), createErasure(2, testCase.rule), other); actual != testCase.expected || err != nil {
+			erasure := createErasure(2, testCase.rule)
+			if testCase.isUnlimited {
+				erasure.Selector.Services = nil
+			}
+			if actual, err := service.canShareValues(t.Context(), erasure, other); actual != testCase.expected || err != nil {
 				t.Errorf("is_awaited=%t and error=%v, expected %t", actual, err, testCase.expected)
 			}
 		})

@@ -12,7 +12,7 @@ Status: fixed
 Both keys exist meanwhile, so it applies its rules to the matches of the other. Values with a key or a context are compared by their attribute. A cancel during the wait makes it `incomplete`, as before.
 The awaited erasure is always in an earlier phase, so the waits form no cycle.
 
-**Cost.** A repeat lasts as long as the first is stuck, and its status names that one. `--revoke-snapshots` also revokes the snapshots for which a running erasure of the same rows waits at that time.
+**Cost.** A repeat lasts as long as the first is stuck, and its status names that one. So does a limited erasure beside one of over 16,384 matches, and one with an attribute or a context beside another of that kind. `--revoke-snapshots` also revokes the snapshots for which a running erasure of the same rows waits at that time.
 An erasure can repeat `deleting_copies` when one of other values in its rows reaches that state.
 
 **Test.** `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies`, on real processes, which failed without the fix, `TestRepeatAwaitsTheErasureThatHasCollectedItsValues` and `TestErasureAwaitsAnotherOnlyForItsOwnValues`.

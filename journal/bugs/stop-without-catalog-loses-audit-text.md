@@ -8,7 +8,7 @@ Status: limit
 
 **Cause.** The spool [lacks the text](starting-node-trusts-empty-catalog.md) while the node can lack a rule, and the last record of a request superseded the first.
 
-**Fix.** The text is spooled if the node has confirmed the rules at any time since the request began. Every read of a tenant does that, so each request that returns data keeps its text.
+**Fix.** The text is spooled if the node has confirmed the rules at any time since the request began. Resolving a snapshot does that, so a read of rows keeps its text. An investigation that a degraded node passes to another does not, until its record is stored a second later.
 A record without text takes that of another record of its request.
 
 **Why the rest stays.** A node that is cut off sees the same whether or not a rule has been acknowledged meanwhile. If it writes the text of a later request, it stores a selected value in the first case, against the promise of redaction.
