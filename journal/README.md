@@ -149,6 +149,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Measuring accuracy on a live fleet](live-fleet.md)
 - [Unshared requests at full load](unshared-requests.md) ([superseded](sustained-full-load.md))
 - [Sustaining the full load](sustained-full-load.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [Evaluating investigations](accuracy-evaluation.md)
 - [Independent check for 0.5.0](independent-check-for-0.5.0.md)
 
