@@ -125,7 +125,13 @@ func (c *Client) RevokeErasureSnapshots(ctx context.Context, id string) (Erasure
 	return c.callErasure(ctx, http.MethodPost, id, "/revoke-snapshots")
 }
 
-// CancelErasure stops an erasure. The rows that it has masked stay so.
+// CancelErasure stops an erasure. The rows that it has masked stay so. Canceling it again is not an error.
 func (c *Client) CancelErasure(ctx context.Context, id string) (Erasure, error) {
-	return c.callErasure(ctx, http.MethodPost, id, "/cancel")
+	erasure, err := c.callErasure(ctx, http.MethodPost, id, "/cancel")
+	if IsRefusal(err, http.StatusConflict) {
+		if current, lookupErr := c.GetErasure(ctx, id); lookupErr == nil && current.State == ErasureCanceled {
+			return current, nil
+		}
+	}
+	return erasure, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,7 +49,12 @@ func newRulesCommand() *cobra.Command {
 	}, &cobra.Command{
 		Use: "delete NAME", Short: "Delete a rule file, which ends its series and resolves its alerts", Args: cobra.ExactArgs(1),
 		RunE: flags.withClient(func(command *cobra.Command, connection *client.Client, arguments []string) error {
-			return flags.printConfirmation(command, connection.DeleteRuleFile(command.Context(), arguments[0]), "Deleted the rule file.")
+			_, lookupErr := connection.GetRuleFile(command.Context(), arguments[0])
+			err := connection.DeleteRuleFile(command.Context(), arguments[0])
+			if lookupErr == nil && client.IsRefusal(err, http.StatusNotFound) { // An attempt has lost its response.
+				err = nil
+			}
+			return flags.printConfirmation(command, err, "Deleted the rule file.")
 		}),
 	})
 	return group

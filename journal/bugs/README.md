@@ -195,6 +195,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A cold read tried only nodes without a route to the bucket](cold-read-tries-only-nodes-without-bucket.md)
 - [Reads waited a minute where a 503 was promised](cold-reads-hang-in-an-outage.md)
 - [New rule groups did not start while the bucket was down](cold-rule-state-blocks-new-rules.md)
+- [Two commands failed after a lost response, although they had worked](command-fails-after-lost-response.md)
 - [Two small faults of the command line](command-line-output.md)
 - [Three small faults of the command line, and an idle keyring](command-line-small-cases.md)
 - [The command line's window moved under a snapshot](command-line-times-under-snapshot.md)
