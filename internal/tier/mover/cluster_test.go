@@ -99,6 +99,8 @@ func newTestClusterAtVersion(
 	t.Parallel()
 	c := &testCluster{t: t, moverOptions: options, state: catalog.NewState(), objectDirectory: t.TempDir()}
 	c.moverOptions.PollInterval, c.moverOptions.GetTime = testPollInterval, c.getTime
+	c.moverOptions.CompactStallTimeout = cmp.Or(options.CompactStallTimeout, waitTimeout)
+	c.moverOptions.StartVerificationTimeout = cmp.Or(options.StartVerificationTimeout, waitTimeout)
 	var err error
 	c.simulator, err = objsim.NewServer(c.objectDirectory, testFaults)
 	requireSuccess(t, err)

@@ -13,7 +13,7 @@ import (
 
 const (
 	compactMethod = "tier.compact"
-	// A compaction fails when it has not progressed for compactStallPolls poll intervals.
+	// By default, a compaction fails when it has not progressed for compactStallPolls poll intervals.
 	compactStallPolls = 90
 )
 
@@ -106,7 +106,7 @@ func (p *planner) checkProgress(current *compaction) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	timeout := compactStallPolls * p.options.PollInterval
+	timeout := p.options.CompactStallTimeout
 	if time.Since(current.progressTime) > timeout {
 		return model.Errorf(model.CodeUnavailable,
 			"the compaction has not progressed for timeout=%s, with pending_parts=%d; last job error: %v",

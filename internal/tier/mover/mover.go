@@ -38,6 +38,8 @@ type Options struct {
 	ObjectScrubInterval      time.Duration // Period in which each object is looked up once. Default 30 days.
 	StartVerificationTimeout time.Duration // Limit on the time that Reconcile spends on checksums. Default 2 s.
 	PollInterval             time.Duration // Period of planning and of garbage deletion. Default 500 ms.
+	// CompactStallTimeout ends a compaction without progress. Default compactStallPolls times PollInterval.
+	CompactStallTimeout time.Duration
 	// RefillDelay is how long a node is down before the files of its parts with an object are replaced. Default 30 min.
 	RefillDelay time.Duration
 	// ObjectScrubBytesPerSecond limits the mean rate at which a node reads whole objects to verify them. Default 2 MiB/s.
@@ -126,6 +128,7 @@ func New(store *tier.Store, options Options) *Mover {
 	options.ObjectScrubInterval = cmp.Or(options.ObjectScrubInterval, 30*24*time.Hour)
 	options.StartVerificationTimeout = cmp.Or(options.StartVerificationTimeout, 2*time.Second)
 	options.PollInterval = cmp.Or(options.PollInterval, 500*time.Millisecond)
+	options.CompactStallTimeout = cmp.Or(options.CompactStallTimeout, compactStallPolls*options.PollInterval)
 	options.BackupInterval = cmp.Or(options.BackupInterval, 30*time.Second)
 	options.ColdWriteDuration = cmp.Or(options.ColdWriteDuration, time.Minute)
 	options.UploadTimeout = cmp.Or(options.UploadTimeout, 10*time.Second)

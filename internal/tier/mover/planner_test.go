@@ -81,11 +81,12 @@ func BenchmarkPlannerPass(b *testing.B) {
 }
 
 func TestCompactionEndsThePauseAfterASlowPass(t *testing.T) {
-	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	const stallTimeout = waitTimeout / 2
+	c := newTestCluster(t, Options{CompactStallTimeout: stallTimeout}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	for _, node := range c.nodes {
 		node.planner.mutex.Lock()
 	}
-	time.Sleep(3 * compactStallPolls * testPollInterval / pausePerPassDuration)
+	time.Sleep(3 * stallTimeout / pausePerPassDuration)
 	for _, node := range c.nodes {
 		node.planner.mutex.Unlock()
 	}

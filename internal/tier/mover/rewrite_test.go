@@ -192,7 +192,8 @@ func TestBackgroundMergesBoundPartCountAndLevels(t *testing.T) {
 }
 
 func TestUnreadablePartDoesNotBlockOtherMerges(t *testing.T) {
-	c := newTestCluster(t, Options{ScrubInterval: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	c := newTestCluster(t, Options{ScrubInterval: time.Hour, CompactStallTimeout: time.Second},
+		repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	unreadable := c.flush(0, c.buildBlock("a", time.Minute, 10))
 	for _, location := range unreadable.Locations {
 		c.corruptCopy(location)

@@ -44,11 +44,14 @@ func requireCompletion(t *testing.T, call func() error) {
 	}
 }
 
+// stalledDiskTimeout must elapse for the stalled path, and for no other one on a loaded machine.
+const stalledDiskTimeout = waitTimeout / 10
+
 func TestNewPartAvoidsAStalledDisk(t *testing.T) {
 	for name, writerIndex := range map[string]int{"local": 0, "remote": 1} {
 		t.Run(name, func(t *testing.T) {
 			// The placement needs the first node for its zone.
-			c := newTestCluster(t, longHotAge, nodeConfig{roles: hotAndWarm, zone: "first", diskTimeout: time.Second},
+			c := newTestCluster(t, longHotAge, nodeConfig{roles: hotAndWarm, zone: "first", diskTimeout: stalledDiskTimeout},
 				nodeConfig{roles: hotAndWarm, zone: "second"}, nodeConfig{roles: hotAndWarm, zone: "second"})
 			stalledStore := c.nodes[0].store
 			locations, err := c.ReserveCopies(t.Context(), []catalog.Location{{Tier: model.Cold}})
@@ -73,7 +76,7 @@ func TestReadOfAStalledDiskUsesTheOtherCopy(t *testing.T) {
 	c.createRewrittenParts(1)
 	entry, stalledNode := c.listLiveParts()[0], c.nodes[1]
 	stalledNode.stop()
-	c.startNode(stalledNode, nodeConfig{roles: hotAndWarm, diskTimeout: time.Second})
+	c.startNode(stalledNode, nodeConfig{roles: hotAndWarm, diskTimeout: stalledDiskTimeout})
 	location, _ := placer.FindLocation(entry.Locations, stalledNode.NodeID)
 	stallPath(t, c.getCopyPath(location))
 	requireCompletion(t, func() error {
