@@ -5,7 +5,7 @@ The main job's latency target [is still missed](faults-at-full-load.md).
 
 | Issue | Done | Missing |
 |---|---|---|
-| R | Points 1 to 3 and 5, and most of 4 | Point 4: three kinds of resend beside a lost object that returns. Point 6: losses beside old disks and fenced nodes are narrowed, not removed. |
+| R | Points 1 to 3 and 5, and most of 4 | Point 4: equal lines of two batches beside a lost object. Point 6: losses beside old disks and fenced nodes are narrowed, not removed. |
 | S | Most of points 1 to 5 | The leaks below. Rollups outlive their retention by two days. |
 | T | Points 1, 3 and 4, and the model test | Point 2: running pods without records, long refusals and lost backfills. The attempts at all three failed. |
 | U | Points 1 to 6, with the known issues | **Point 7 misses both targets**: about 9% [wrong answers](bugs/investigation-benchmark-wrong-answers.md), and [causes](bugs/investigation-drift-in-large-fleet.md) in 2 of 32 and 3 of 16 healthy fleets. The weights were not refitted. |
@@ -28,16 +28,16 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. A reviewer calls these n
 1. Losses beside old disks, reverted VMs, and lost nodes that run on after a recovery.
 2. **Inhibitions while a host is late**, which plain use triggers: [pages are lost](bugs/catch-up-loses-page-after-inhibition.md), more often than in 0.5.0, and [inhibited alerts page](bugs/catch-up-pages-inhibited-alert.md), a regression.
    The second file has an untried design for both.
-3. A lost object that returns after a resend can still lose or double rows: `equal_lines_of_two_returned_parts`, `changed_host_rule_doubles_returned_part` and `returned_part_of_old_release_doubles`.
+3. Equal lines of two batches can be lost beside a lost object: `resend_matches_equal_batch` and `restore_forgets_order_of_resends`.
 4. Leaks after `complete`: `deleted_rule_keeps_unmatched_copy`, `unusual_spelling_keeps_value`, `repeat_ends_before_cancel`, and the audit of a paused node that was removed.
 5. False `no_anomaly`: a release that stops calling a rare service, one stuck queue among many, sparse failures that pause, and unknown conventions of proxies and loggers.
 6. Other regressions of 0.6.0: erasures that are needlessly `incomplete` (after a cancel, before `finalize-upgrade`, or beside an overlapping match), masks of unmatched text in reports, and a dead node that is taken for drained
    beside sampled spans. A rule on `up` of a service without metrics runs 2 minutes behind.
 7. Healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
 
-These have no attempt in code: the lost page above, `deferred_resolution_repeats_pages`, `returned_part_of_old_release_doubles`, `canceled_erasure_makes_others_incomplete`, `many_matches_are_incomplete_before_finalization`,
+These have no attempt in code: the lost page above, `deferred_resolution_repeats_pages`, `restore_forgets_order_of_resends`, `canceled_erasure_makes_others_incomplete`, `many_matches_are_incomplete_before_finalization`,
 `pending_recorded_series_is_absent`,
-that audit, `repeat_ends_before_cancel`, the `investigation_` bugs `unknown_*`, `level_word_in_message` and `change_of_host_without_spans`, and two waits of five voters after a second fault during a zone outage.
+that audit, `repeat_ends_before_cancel`, the `investigation_` bugs `unknown_*`, `level_word_in_message` and `change_of_host_without_spans`.
 
 ## Independent testing
 

@@ -14,6 +14,8 @@ const (
 	// watermarkHold is how long the watermark stands still after a restart, a stall or a refusal, during which applications
 	// resend older records.
 	watermarkHold = progress.ReorderBound
+	// maxReconnectDelay is the longest default delay between the connection attempts of a gRPC client: 120 s and 20% jitter.
+	maxReconnectDelay = 144 * time.Second
 	// maxStallDuration is the longest stall of the agent that does not count as a restart.
 	maxStallDuration = 20 * time.Second
 	// processRetention is the idle time after which a process no longer holds the watermark back.
@@ -118,7 +120,15 @@ func newWatermarkTracker(delay time.Duration, allProcesses *processList) *waterm
 	}
 }
 
-func (w *watermarkTracker) holdWatermark() { w.holdUntil = time.Now().Add(watermarkHold) }
+func (w *watermarkTracker) holdWatermark() { w.holdAfterDowntime(0) }
+
+// holdAfterDowntime also awaits the gRPC clients that could not connect for downtime. Their delay grows by a factor of
+// 1.6, so it stays below the time for which they have failed. A clock that was set back gives a negative downtime.
+func (w *watermarkTracker) holdAfterDowntime(downtime time.Duration) {
+	if deadline := time.Now().Add(watermarkHold + min(downtime.Abs(), maxReconnectDelay)); deadline.After(w.holdUntil) {
+		w.holdUntil = deadline
+	}
+}
 
 // observeRunning records that the agent can accept requests. Once called, it must be repeated within maxStallDuration.
 func (w *watermarkTracker) observeRunning() {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,6 +57,43 @@ func TestStallOfTheAgentHoldsTheWatermark(t *testing.T) {
 				}
 				tracker.observeRunning()
 				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func TestRestartHoldsTheWatermarkUntilGRPCClientsHaveReconnected(t *testing.T) {
+	for downtime, expectedHold := range map[time.Duration]time.Duration{
+		time.Second: watermarkHold + time.Second, 100 * time.Second: watermarkHold + 100*time.Second,
+		model.Day: watermarkHold + maxReconnectDelay,
+	} {
+		directory := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			startRun := func() *spool {
+				tracker := newWatermarkTracker(DefaultWatermarkDelay, newProcessList())
+				queue, err := openSpool(directory+"/logs", "host", testLimitBytes, tracker, slog.Default())
+				if err != nil {
+					t.Fatal(err)
+				}
+				holdAfterRestart([]*spool{queue})
+				tracker.clock.observeTime(time.Now())
+				return queue
+			}
+			first := startRun()
+			if first.tracker.advanceWatermark() == 0 {
+				t.Error("the first run holds its watermark")
+			}
+			time.Sleep(time.Hour)
+			first.observeRunning()
+			time.Sleep(downtime)
+			startRun().observeRunning() // It ends before any client has reconnected.
+			second, restartTime := startRun(), time.Now()
+			second.holdWatermark() // A refusal must not shorten the hold.
+			for second.tracker.advanceWatermark() == 0 {
+				time.Sleep(time.Second)
+			}
+			if hold := time.Since(restartTime); hold != expectedHold {
+				t.Errorf("downtime=%s: hold=%s, expected %s", downtime, hold, expectedHold)
 			}
 		})
 	}

@@ -141,6 +141,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An agent that was upgraded before the nodes doubled retries](agent-upgraded-before-nodes.md)
 - [The agent's watermark passed a long-running process](agent-watermark-hides-lagging-process.md)
 - [The agent's watermark passed requests in backoff](agent-watermark-passes-collector-backoff.md)
+- [The agent's watermark passed the backlog of a gRPC client that had not reconnected](agent-watermark-passes-grpc-reconnect.md)
 - [One bad URL made the agent quarantine valid batches, or stop](agent-with-one-bad-url.md)
 - [An alert was paged with the cause of an unrelated fault](alert-gets-cause-of-unrelated-fault.md)
 - [Listings of alerts and answers of MCP tools reserved no memory](alert-listing-exceeds-memory.md)
