@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** After a long downtime, the windows of that host become `complete` after 194 s instead of 50 s, also if no application uses gRPC, unless `--grpc-address` is empty. Three unsynced updates of a directory's time each second.
 
-**Test.** `TestRestartHoldsTheWatermarkUntilGRPCClientsHaveReconnected` failed without the fix, and has a short restart and a first run as its opposites.
+**Test.** `TestRestartHoldsTheWatermarkUntilGRPCClientsHaveReconnected` failed without the fix, and has a short restart and a first run as its opposites. With real Collectors and a downtime of 200 s, none of six windows was `complete` early, where all had been.
