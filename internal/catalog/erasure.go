@@ -374,6 +374,17 @@ func (c *contents) setDeletionBounds(erasure *Erasure) {
 	}
 }
 
+// raiseDeletionBarriers gives the erasures that have reached DeletingCopies before model.Version060 the BarrierEpoch of
+// setDeletionBounds.
+func (c *contents) raiseDeletionBarriers() {
+	c.Erasures = slices.Clone(c.Erasures)
+	for index := range c.Erasures {
+		if erasure := &c.Erasures[index]; erasure.Phase == DeletingCopies {
+			erasure.BarrierEpoch = max(erasure.BarrierEpoch, c.findLastExpiryEpoch(erasure))
+		}
+	}
+}
+
 func (c *contents) endErasureStep(erasure *Erasure) {
 	for _, part := range c.parts.byID.Scan {
 		// An object can have returned since the coordinator has listed the pending parts.

@@ -50,3 +50,30 @@ func TestErasureRevokesALaterSnapshotOnlyIfThatRetainsAnExpiredPart(t *testing.T
 		})
 	}
 }
+
+func TestFinalizationLetsAnErasureRevokeTheSnapshotOfAnExpiredPart(t *testing.T) {
+	f := newFixture(t)
+	part := f.addMergedPart()
+	f.state.ClusterVersion = model.Version050
+	f.beginErasure()
+	f.updateErasure(ErasureCommand{EndsStep: true})
+	f.updateErasure(ErasureCommand{RevokesSnapshots: true})
+	f.seal(time.Second)
+	f.pin(model.Day)
+	f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{part.ID}}})
+	f.seal(time.Second)
+	later := f.pin(model.Day)
+	for f.getErasure().Phase != DeletingCopies {
+		f.updateErasure(ErasureCommand{EndsStep: true})
+	}
+	if f.expireRecentEpochs(); len(f.state.ListParts(f.getErasure().AwaitsDeletionOf)) == 0 {
+		t.Fatal("no snapshot retains the expired part")
+	}
+	f.mustApply(Command{RaiseVersion: &RaiseVersionCommand{}})
+	if f.expireRecentEpochs(); len(f.state.ListParts(f.getErasure().AwaitsDeletionOf)) > 0 {
+		t.Error("the erasure still waits for the expired part")
+	}
+	if _, err := f.state.GetSnapshot(testTenant, f.parseID(later.ID)); err != nil {
+		t.Errorf("the later snapshot has error=%v", err)
+	}
+}

@@ -118,6 +118,9 @@ func (c *contents) raiseVersion() error {
 	if epoch := c.getNewestEpoch(); epoch != nil && c.ClusterVersion < model.Version050 && target >= model.Version050 {
 		c.UnleasedSpreadTime = max(c.RetentionTime, epoch.SealedAt)
 	}
+	if c.ClusterVersion < model.Version060 && target >= model.Version060 {
+		c.raiseDeletionBarriers()
+	}
 	c.ClusterVersion = target
 	return nil
 }
