@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wal/waltest"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 func (n *testNode) fetchOutsideStamp(context.Context) ([]byte, error) {
@@ -48,18 +49,53 @@ func rebootNodes(nodes ...*testNode) {
 	}
 }
 
+// A node saves the stamps of its peers only once per election timeout, so the intact one may or may not have those of
+// the later state of the old disks.
 func TestTwoOldDisksWithOutsideStampsWaitForADownVoter(t *testing.T) {
-	c := startFiveVoters(t)
-	intact, oldNodes, laggingNodes := c.nodes[0], c.nodes[1:3], c.nodes[3:]
-	c.commitThenRestoreDisks(oldNodes, laggingNodes)
-	startNodes(laggingNodes...)
-	clearStamps(laggingNodes...)
-	rebootNodes(oldNodes...)
-	c.expectNoCommit()
-	oldNodes[0].waitForAwaitedVoter(intact)
-	intact.start()
-	c.commit(testGroup, "after")
-	c.waitForEntry(testGroup, "acknowledged", c.nodes[3:]...)
+	for name, hasLaterStamps := range map[string]bool{"unwitnessed": false, "witnessed": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startFiveVoters(t)
+			intact, oldNodes, laggingNodes := c.nodes[0], c.nodes[1:3], c.nodes[3:]
+			c.commitThenRestoreDisks(oldNodes, laggingNodes)
+			startNodes(laggingNodes...)
+			clearStamps(laggingNodes...)
+			rebootNodes(oldNodes...)
+			c.expectNoCommit()
+			oldNodes[0].waitForAwaitedVoter(intact)
+
+			c.partitionNode(intact, c.nodes[1:]...)
+			intact.start()
+			clearStamps(intact)
+			if hasLaterStamps {
+				intact.setStampsFromOutside(oldNodes...)
+			}
+			c.network.Heal()
+			if hasLaterStamps {
+				for _, node := range oldNodes {
+					if err := node.waitForFatal(); !errors.Is(err, ErrStaleDisk) {
+						t.Fatalf("fatal error=%v, expected %v", err, ErrStaleDisk)
+					}
+					node.replaceDisk()
+				}
+			}
+			c.commit(testGroup, "after")
+			c.waitForEntry(testGroup, "acknowledged", laggingNodes...)
+		})
+	}
+}
+
+// setStampsFromOutside makes n remember the outside stamps of peers.
+func (n *testNode) setStampsFromOutside(peers ...*testNode) {
+	witness := n.host.Load().witness
+	witness.mutex.Lock()
+	defer witness.mutex.Unlock()
+	for _, peer := range peers {
+		var outsideStamp stamp
+		if err := wire.Unmarshal(peer.outsideStamp, &outsideStamp); err != nil {
+			n.cluster.t.Fatal(err)
+		}
+		witness.stamps[peer.peer.ID] = outsideStamp
+	}
 }
 
 func TestIntactDisksWithOutsideStampsWaitForNoDownVoter(t *testing.T) {

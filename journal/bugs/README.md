@@ -296,6 +296,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A cut-off shard acknowledged the first spread batch of a tenant](first-spread-batch-in-partition.md)
 - [A tenant's first spread batches were not a prefix](first-spread-batches-lose-prefix.md)
 - [A gateway's first watermark closed origins that a second gateway carried](first-watermark-closes-shared-origins.md)
+- [A test of two old disks depended on when a witness saved its stamps](flaky-test-of-two-old-disks.md)
 - [A flush committed a part that no node could open](flush-commits-unreadable-page.md)
 - [A flush that exceeded the free space was repeated unchanged](flush-larger-than-free-space.md)
 - [A flush took the whole backlog as one part](flush-of-a-whole-backlog.md)
