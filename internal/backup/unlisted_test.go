@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
@@ -174,4 +176,19 @@ func TestDamagedManifestFileStopsNoSweepOfLaterObjects(t *testing.T) {
 	lateID := c.putLateObject(t)
 	c.expectSweep(t, "", 1, 2)
 	c.expectObject(t, lateID, false)
+}
+
+// The first object stands for one that an expired and lost manifest file has listed.
+func TestSweepEndsBesideTheAcceptedLossOfAManifestFile(t *testing.T) {
+	c := newUpgradedCluster(t, startReliableObjectStore(t), 1)
+	c.addObjects(t, 2)
+	c.archivePart(t, 2)
+	requireSuccess(t, c.objects.Put(t.Context(), bucket.GetObjectKey(1), []byte("part")))
+	requireSuccess(t, c.objects.Delete(t.Context(), c.getManifestKey()))
+	requireSuccess(t, c.objects.EnsureMarker(t.Context(), fmt.Sprintf(bucket.AcceptLossKeyFormat, 1)))
+	_, err := c.DeleteUnlistedObjects(t.Context(), true)
+	if err != nil && !model.HasCode(err, model.CodeCorrupt) {
+		t.Fatal(err)
+	}
+	knownbugtest.ExpectFailure(t, "lost_manifest_files_block_erasures", err)
 }

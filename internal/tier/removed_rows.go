@@ -20,12 +20,13 @@ import (
 // little-endian uint64.
 
 // ErrRemovedRowsLost means that the object of a catalog.RemovedRows is missing or corrupt.
-var ErrRemovedRowsLost = errors.New("the hashes of the resent rows that another returned part has used are lost")
+var ErrRemovedRowsLost = errors.New("the object with the hashes of used resent rows is missing or corrupt; restore it before you accept duplicates")
 
 // usedRows is the state of one comparison. A nil value skips and records nothing.
 type usedRows struct {
 	earlierHashes [][]uint64     // Each list ascends.
 	skippedCounts map[uint64]int // Of the current search, by hash.
+	erasedCounts  map[uint64]int // Of the used rows that the current search has not found, by hash.
 	newHashes     []uint64       // Of the current search.
 }
 
@@ -34,15 +35,40 @@ func hashUsedRow(rows *block.Block, rowHash xxh3.Uint128) uint64 {
 	return rowHash.Lo ^ xxh3.HashStringSeed(rows.Tenant, uint64(rows.Signal))
 }
 
+func hashUsedRows(rows *block.Block, rowHashes []xxh3.Uint128) []uint64 {
+	hashes := make([]uint64, len(rowHashes))
+	for row, rowHash := range rowHashes {
+		hashes[row] = hashUsedRow(rows, rowHash)
+	}
+	return hashes
+}
+
+// countErasedRows sets erasedCounts for the rowHashes of searched rows. It must follow all calls of removeUsedRows.
+func (u *usedRows) countErasedRows(rows *block.Block, rowHashes []xxh3.Uint128) {
+	if u == nil {
+		return
+	}
+	u.erasedCounts = countRemovedRows(hashUsedRows(rows, rowHashes), u.earlierHashes)
+	for hash := range u.erasedCounts {
+		u.erasedCounts[hash] -= u.skippedCounts[hash]
+	}
+}
+
+// takeErasedRow reports whether another used row with rowHash is missing, because a mask has changed it since.
+func (u *usedRows) takeErasedRow(rows *block.Block, rowHash xxh3.Uint128) bool {
+	if u == nil || u.erasedCounts[hashUsedRow(rows, rowHash)] == 0 {
+		return false
+	}
+	u.erasedCounts[hashUsedRow(rows, rowHash)]--
+	return true
+}
+
 // removeUsedRows returns the other stored rows, and their rowHashes.
 func (u *usedRows) removeUsedRows(rows *block.Block, rowHashes []xxh3.Uint128) (*block.Block, []xxh3.Uint128) {
 	if u == nil || len(u.earlierHashes) == 0 {
 		return rows, rowHashes
 	}
-	hashes := make([]uint64, len(rowHashes))
-	for row, rowHash := range rowHashes {
-		hashes[row] = hashUsedRow(rows, rowHash)
-	}
+	hashes := hashUsedRows(rows, rowHashes)
 	usedCounts := countRemovedRows(hashes, u.earlierHashes)
 	var unusedRows []uint32
 	for row, hash := range hashes {
@@ -124,6 +150,7 @@ func (s *Store) readRemovedRows(ctx context.Context, removed catalog.RemovedRows
 	data, err := s.Bucket.Client.ReadRange(ctx, bucket.GetObjectKey(removed.Object.Copy), 0, removed.SizeBytes)
 	if errors.Is(err, objstore.ErrMissing) || model.HasCode(err, model.CodeCorrupt) ||
 		err == nil && xxh3.Hash(data) != removed.Checksum {
+		s.Logger.Error(ErrRemovedRowsLost.Error(), "key", bucket.GetObjectKey(removed.Object.Copy))
 		return nil, ErrRemovedRowsLost
 	} else if err != nil {
 		return nil, err

@@ -227,11 +227,12 @@ func (r *rowSearch) listStoredRows(ctx context.Context) (storedRows []uint32, _ 
 	if r.series != nil {
 		r.series.moveRemainingPoints(r.unequalRows)
 	}
+	r.usedRows.countErasedRows(r.rows, gatherHashes(hashes, unequalRows))
 	for _, row := range unequalRows {
 		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case !r.takeMaskedRow(row, unmaskableHashes[row]):
+		case !r.takeUnusedMaskedRow(row, hashes[row], unmaskableHashes[row]):
 			partialGroups.addMissingRow(groups[row], r.rows.GetTimes()[row])
 		case r.series != nil && !hasEqualRow[groups[row]]:
 			unverifiedRows = append(unverifiedRows, row)
@@ -258,11 +259,23 @@ func (r *rowSearch) listStoredRows(ctx context.Context) (storedRows []uint32, _ 
 	}), nil
 }
 
-// takeMaskedRow removes one of unequalRows that differs from row only by masks, and reports whether there was one.
-func (r *rowSearch) takeMaskedRow(row uint32, unmaskableHash xxh3.Uint128) bool {
+// takeUnusedMaskedRow is takeMaskedRow, after the used rows that equaled row until an erasure masked them.
+func (r *rowSearch) takeUnusedMaskedRow(row uint32, rowHash, unmaskableHash xxh3.Uint128) bool {
+	storedHash, exists := r.takeMaskedRow(row, unmaskableHash)
+	for exists && r.usedRows.takeErasedRow(r.rows, rowHash) {
+		storedHash, exists = r.takeMaskedRow(row, unmaskableHash)
+	}
+	if exists {
+		r.usedRows.addRow(r.rows, storedHash)
+	}
+	return exists
+}
+
+// takeMaskedRow removes one of unequalRows that differs from row only by masks, and returns its hash.
+func (r *rowSearch) takeMaskedRow(row uint32, unmaskableHash xxh3.Uint128) (storedHash xxh3.Uint128, exists bool) {
 	candidates := r.unequalRows[unmaskableHash]
 	if len(candidates) == 0 {
-		return false
+		return storedHash, false
 	}
 	var texts maskableTexts
 	if r.series != nil && !r.series.hasErasure {
@@ -275,10 +288,10 @@ func (r *rowSearch) takeMaskedRow(row uint32, unmaskableHash xxh3.Uint128) bool 
 		return texts.canEqual(candidate.texts) && (rowHasMask || candidate.texts.hasMask())
 	})
 	if index >= 0 {
-		r.usedRows.addRow(r.rows, candidates[index].hash)
+		storedHash = candidates[index].hash
 		r.unequalRows[unmaskableHash] = slices.Delete(candidates, index, index+1)
 	}
-	return index >= 0
+	return storedHash, index >= 0
 }
 
 func (r *rowSearch) hashComparedOrigin(origin []byte) xxh3.Uint128 {

@@ -27,6 +27,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An erasure waits for the snapshots of expired parts](later-snapshot-delays-erasure.md)
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
+- [A lost manifest file that had expired blocked every erasure](lost-expired-manifest-blocks-erasures.md)
 - [A new pod on a host without watermarks adds rows to a complete window](new-pod-without-watermarks-enters-complete-window.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
@@ -527,7 +528,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Long series exceeded the budget in flushes and merges](long-series-exceed-memory-budget.md)
 - [A long service name stalled the catalog](long-service-name-stalls-catalog.md)
 - [The lookup index kept the hashes of expired rows for 23 days](lookup-index-keeps-expired-hashes.md)
-- [A lost manifest file that had expired blocked every erasure](lost-expired-manifest-blocks-erasures.md)
 - [A lost manifest file was reported as a start from old directories](lost-manifest-is-a-rollback.md)
 - [Lost nodes deleted objects that the survivors listed](lost-nodes-delete-objects.md)
 - [A lost object stopped an erasure for ever](lost-object-blocks-erasure.md)

@@ -189,7 +189,7 @@ func (c *testCluster) addNode(config nodeConfig) *testNode {
 }
 
 func (c *testCluster) startNode(node *testNode, config nodeConfig) {
-	transport := rpctest.NewTransport(c.t, node.status.ID)
+	transport := rpctest.NewTransportWithTimeout(c.t, node.status.ID, waitTimeout/2)
 	objects := c.objects
 	if config.objectURL != "" {
 		objects = c.newObjectClient(config.objectURL)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -295,6 +296,25 @@ func TestMaskedResendReplacesARowOfOnlyOnePart(t *testing.T) {
 	restoreSecond()
 	s.waitForAbsentCount(0)
 	requireSuccess(t, s.checkRowCount(2))
+}
+
+func TestResentRowThatIsMaskedBetweenTwoReturnsIsUsedOnce(t *testing.T) {
+	for _, resentCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(resentCount), func(t *testing.T) {
+			s := newLossScenario(t, Options{})
+			first, second := s.preventMerge(s.storeLines("a")), s.preventMerge(s.storeLines("a"))
+			restoreFirst, restoreSecond := s.loseObject(first), s.loseObject(second)
+			resent := s.preventMerge(s.resendLines(strings.Repeat("a", resentCount)))
+			restoreFirst()
+			s.waitForAbsentCount(1)
+			maskedRow := blocktest.Row{"time": s.lineTime, "service": "a", "attr.line": redact.Mask}
+			s.flush(0, blocktest.Build("a", model.Logs, slices.Repeat([]blocktest.Row{maskedRow}, resentCount)...))
+			requireSuccess(t, s.CommitRewrite(t.Context(), []model.PartID{resent.ID}, nil))
+			restoreSecond()
+			s.waitForAbsentCount(0)
+			requireSuccess(t, s.checkRowCount(2))
+		})
+	}
 }
 
 func TestRestoredPartKeepsALineThatEqualsOneFromBeforeItsLoss(t *testing.T) {
