@@ -133,10 +133,13 @@ func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
 // precedesCompleteErasure reports whether an erasure has ended without waiting for record. It waits for the queues of
 // the members, but neither for a former member nor for a request that outlasts it.
 func (s *Store) precedesCompleteErasure(record *client.AuditRecord) bool {
-	canBeOfFormerMember := s.IsRemoved() || record.Time.Before(s.ProcessStartTime)
+	startTime := record.Time
+	if !s.IsRemoved() && !startTime.Before(s.ProcessStartTime) { // The requests of a member's last moments keep their text.
+		startTime = startTime.Add(writeTimeout)
+	}
 	return slices.ContainsFunc(s.Catalog.ListErasures(), func(erasure catalog.Erasure) bool {
 		return erasure.Selector.Tenant == record.Tenant && erasure.Phase == catalog.ErasureComplete &&
-			(record.Time.UnixNano() <= erasure.StartedAt || canBeOfFormerMember && record.Time.UnixNano() <= erasure.EndedAt)
+			startTime.UnixNano() <= erasure.EndedAt
 	})
 }
 

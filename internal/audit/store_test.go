@@ -57,6 +57,7 @@ func TestRemovedNodeStoresNoTextFromBeforeACompleteErasure(t *testing.T) {
 		{"other tenant", "beta", -time.Minute, true, false, true},
 		{"member", "alpha", -time.Second, false, false, true},
 		{"node that was declared lost", "alpha", -time.Minute, false, true, false},
+		{"request that begins during the erasure and outlasts it", "alpha", -time.Minute, false, false, false},
 		{"restart after the erasure", "alpha", time.Minute, false, true, true},
 		{"request that outlasts the erasure", "alpha", -erasureDuration - time.Second, false, false, false},
 	} {

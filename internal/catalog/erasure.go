@@ -45,6 +45,9 @@ type Erasure struct {
 	// RuleDigest identifies a repeat, from model.Version060 on. It outlasts the erasure only if hasUnmaskedCopies, and is
 	// too short to reveal a value.
 	RuleDigest uint16 `cbor:",omitempty"`
+	// HasMatchRules is true if a rule is not that of an attribute, and LacksLabelScan until the end of ErasingRows if a rule
+	// file of the tenant derives a label. Both are false before model.Version060.
+	HasMatchRules, LacksLabelScan bool `cbor:",omitempty"`
 	// IncompletePredecessor is the ID of findIncompletePredecessor at the completion, or zero.
 	IncompletePredecessor uint64 `cbor:",omitempty"`
 	RevokesSnapshots      bool   `cbor:",omitempty"`
@@ -431,6 +434,7 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 		c.setErasurePhase(erasure, ErasingRows)
 		return
 	}
+	erasure.LacksLabelScan = false
 	c.setErasurePhase(erasure, erasure.Phase+1)
 }
 

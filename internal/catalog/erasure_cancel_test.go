@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -142,5 +143,62 @@ func TestRepeatNamesTheErasureThatHasLeftCopies(t *testing.T) {
 				t.Errorf("predecessor=%d, expected %d", actual, testCase.expectedID)
 			}
 		})
+	}
+}
+
+func TestErasureOfMatchesLacksTheValuesOfACanceledAttribute(t *testing.T) {
+	for _, hasMatchRules := range []bool{false, true} {
+		f := newFixture(t)
+		second := f.beginOverlappedErasure([]SealedValue{{Kind: redact.KindValue}}, "checkout", ErasingRows)
+		second.ID, second.AttributeHashes, second.HasMatchRules, second.RowsMaskedAt = second.ID+1, nil, hasMatchRules, 1
+		f.mustApply(Command{Erasure: &ErasureCommand{Begin: &second}})
+		isAwaited := len(f.state.ListAwaitedErasures(&second)) > 0
+		if f.state.HasUnfinishedMatches(&second.Selector) {
+			t.Error("a running erasure counts as one that has ended early")
+		}
+		f.updateErasure(ErasureCommand{Cancels: true})
+		if second, _ = f.state.GetErasure(second.ID); isAwaited != hasMatchRules || second.HasOmittedMatches != hasMatchRules {
+			t.Errorf("has_match_rules=%t gives is_awaited=%t and has_omitted_matches=%t", hasMatchRules, isAwaited, second.HasOmittedMatches)
+		}
+		if !f.state.HasUnfinishedMatches(&second.Selector) {
+			t.Error("a later erasure of matches does not lack the values of the canceled one")
+		}
+	}
+}
+
+func TestRepeatNamesAnErasureThatWasCanceledBeforeItsScanOfLabels(t *testing.T) {
+	for _, testCase := range []struct{ derivesLabels, endsScan, isNamed bool }{{true, false, true}, {true, true, false}, {false, false, false}} {
+		f := newFixture(t)
+		part, rows := f.addMergedPart(), Selector{Tenant: testTenant, Times: model.AllTime}
+		first := Erasure{ID: testErasureID, RuleDigest: 1, LacksLabelScan: testCase.derivesLabels, Selector: rows}
+		f.mustApply(Command{Erasure: &ErasureCommand{Begin: &first}})
+		f.updateErasure(ErasureCommand{Mask: &MaskCommand{Input: part.ID, Output: f.reservePart(1, model.Hot), MaskedRows: 1, ChangedRows: rows}})
+		if testCase.endsScan {
+			f.updateErasure(ErasureCommand{EndsStep: true})
+		}
+		f.updateErasure(ErasureCommand{Cancels: true})
+		if id := f.state.findIncompletePredecessor(&Erasure{RuleDigest: 1, Selector: rows}); (id == first.ID) != testCase.isNamed {
+			t.Errorf("case=%+v has predecessor=%d", testCase, id)
+		}
+	}
+}
+
+func TestOnlyTheLaterOfTwoEqualErasuresWaitsForAScan(t *testing.T) {
+	f := newFixture(t)
+	findPredecessor := func(id uint64, ruleDigest uint16, service string) uint64 {
+		erasure := Erasure{ID: id, RuleDigest: ruleDigest, Selector: Selector{Tenant: testTenant, Times: model.AllTime, Services: []string{service}}}
+		if _, err := f.state.GetErasure(id); err != nil {
+			f.mustApply(Command{Erasure: &ErasureCommand{Begin: &erasure}})
+		}
+		return f.state.FindScanningPredecessor(&erasure)
+	}
+	const id = testErasureID
+	actual := []uint64{
+		findPredecessor(id, 1, "checkout"), findPredecessor(id+1, 1, "checkout"), findPredecessor(id+2, 2, "checkout"),
+		findPredecessor(id+3, 1, "mailer"), findPredecessor(id, 1, "checkout"),
+	}
+	f.updateErasure(ErasureCommand{EndsStep: true})
+	if actual, expected := append(actual, findPredecessor(id+1, 1, "checkout")), []uint64{0, id, 0, 0, 0, 0}; !slices.Equal(actual, expected) {
+		t.Errorf("predecessors=%v, expected %v", actual, expected)
 	}
 }

@@ -60,7 +60,7 @@ func TestCanceledErasureLeavesNoDoubtAfterACompleteOne(t *testing.T) {
 
 func TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies(t *testing.T) {
 	rows := Selector{Tenant: testTenant, Times: model.AllTime}
-	first := Erasure{ID: 1, RuleDigest: 1, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1, HasOmittedValues: true}}
+	first := Erasure{ID: 1, Phase: ErasureComplete, RuleDigest: 1, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1, HasOmittedValues: true}}
 	var state contents
 	state.Erasures = []Erasure{first}
 	if state.findIncompletePredecessor(&Erasure{ID: 2, RuleDigest: 1, Selector: rows}) != first.ID {

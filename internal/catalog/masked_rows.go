@@ -126,9 +126,10 @@ func (e *Erasure) hasUnfinishedMatches() bool {
 }
 
 // HasUnfinishedMatches reports whether an erasure that has ended early can have masked matches in the rows of selector.
+// A pattern can also match the value of an attribute.
 func (s *State) HasUnfinishedMatches(selector *Selector) bool {
 	return slices.ContainsFunc(s.ListErasures(), func(other Erasure) bool {
-		return other.HasUnfinishedMatches && selector.sharesRowsWith(&other.Selector)
+		return (other.HasUnfinishedMatches || !other.IsRunning() && other.AttributeHashes != nil) && selector.sharesRowsWith(&other.Selector)
 	})
 }
 
@@ -139,7 +140,26 @@ func (e *Erasure) awaits(other *Erasure) bool {
 	if e.ID == other.ID || other.Phase >= DeletingCopies || e.RowsMaskedAt == 0 || other.StartedAt > e.RowsMaskedAt {
 		return false
 	}
-	return e.LacksValuesOf(other) || other.hasUnfinishedMatches() && e.Selector.sharesRowsWith(&other.Selector)
+	return e.LacksValuesOf(other) || e.canLackMatchesOf(other)
+}
+
+// canLackMatchesOf reports whether other has masked text in the rows of e that e can match, and not yet its copies.
+func (e *Erasure) canLackMatchesOf(other *Erasure) bool {
+	return (other.hasUnfinishedMatches() || e.HasMatchRules && other.listUnfinishedAttributes() != nil) &&
+		e.Selector.sharesRowsWith(&other.Selector)
+}
+
+// FindScanningPredecessor returns the ID of an earlier erasure with the rules of erasure that still masks some of its
+// rows, or zero. Each has its own key, so their concurrent scans would divide a series between two masks.
+func (s *State) FindScanningPredecessor(erasure *Erasure) uint64 {
+	erasures := s.ListErasures()
+	for index := 0; index < len(erasures) && erasures[index].ID != erasure.ID; index++ {
+		if other := &erasures[index]; other.Phase == ErasingRows && other.RuleDigest != 0 && other.RuleDigest == erasure.RuleDigest &&
+			erasure.Selector.sharesRowsWith(&other.Selector) {
+			return other.ID
+		}
+	}
+	return 0
 }
 
 // ListAwaitedErasures returns those that can have to mask their derived data before erasure ends DeletingCopies.
@@ -163,10 +183,11 @@ func (c *contents) restartAwaitingDeletions(other *Erasure) {
 	}
 }
 
-// hasUnmaskedCopies reports whether e has found that derived data can keep values of the rows that it has masked.
-// A repeat cannot find that again.
+// hasUnmaskedCopies reports whether derived data can keep values of the rows that e has masked. A repeat cannot find
+// those.
 func (e *Erasure) hasUnmaskedCopies() bool {
-	return e.MaskedRows > 0 && (e.HasOmittedValues || e.HasUnattributedMatches || len(e.LabelMatches.ListUnexplained()) > 0)
+	return e.MaskedRows > 0 &&
+		(e.HasOmittedValues || e.HasUnattributedMatches || e.LacksLabelScan || len(e.LabelMatches.ListUnexplained()) > 0)
 }
 
 // findIncompletePredecessor returns the ID of an erasure with the rules of erasure that has masked some of its rows first,
@@ -175,7 +196,7 @@ func (c *contents) findIncompletePredecessor(erasure *Erasure) uint64 {
 	for index := range c.Erasures {
 		other := &c.Erasures[index]
 		if other.ID != erasure.ID && other.RuleDigest != 0 && other.RuleDigest == erasure.RuleDigest && other.hasUnmaskedCopies() &&
-			other.StartedAt <= erasure.RowsMaskedAt && erasure.Selector.sharesRowsWith(&other.ChangedRows) {
+			other.Phase > ErasingRows && other.StartedAt <= erasure.RowsMaskedAt && erasure.Selector.sharesRowsWith(&other.ChangedRows) {
 			return other.ID
 		}
 	}
@@ -193,8 +214,7 @@ func (c *contents) propagateCancel(canceled *Erasure) {
 		if erasure.sharesAttributeWith(*canceled) && (erasure.Phase < DeletingCopies || c.hasDerivedRows(erasure)) {
 			erasure.LacksEarlierValues = true
 		}
-		if canceled.HasUnfinishedMatches && !erasure.HasOmittedMatches && erasure.Selector.IsLimited() &&
-			erasure.Selector.sharesRowsWith(&canceled.Selector) {
+		if erasure.canLackMatchesOf(canceled) && !erasure.HasOmittedMatches && erasure.Selector.IsLimited() {
 			// A scan that has begun without HasOmittedMatches does not report the matches that it keeps.
 			erasure.HasOmittedMatches, erasure.HasUnattributedMatches = true, erasure.MasksResults || erasure.Phase > ErasingRows
 		}

@@ -104,6 +104,9 @@ func (s *step) runRemainingNodeSteps(ctx context.Context, timeout time.Duration)
 // commitFence moves every unmasked row into a part. The first fence needs no node that is down, so that the stored rows
 // are masked during an outage too.
 func (s *step) commitFence(ctx context.Context) error {
+	if id := s.state.FindScanningPredecessor(&s.erasure); id != 0 && s.erasure.Phase == catalog.ErasingRows {
+		return fmt.Errorf("erasure id=%016x, which has the same rules, and still masks rows; see its status", id)
+	}
 	isFirstFence, timeout := s.erasure.Phase == catalog.ErasingRows && !s.erasure.Scan.LacksNodes, nodeStepTimeout
 	if isFirstFence {
 		timeout = callTimeout

@@ -150,6 +150,9 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 	}
 	if s.state.GetClusterVersion() >= model.Version060 {
 		erasure.RuleDigest = computeRuleDigest(request.Rules)
+		erasure.HasMatchRules = slices.ContainsFunc(request.Rules, func(rule redact.Rule) bool { return rule.Attribute == "" })
+		erasure.LacksLabelScan = slices.ContainsFunc(s.options.ListRuleLabels(selector.Tenant),
+			func(rule redact.RuleLabels) bool { return len(rule.Derivations) > 0 })
 	}
 	for index, rule := range request.Rules {
 		switch {
@@ -161,8 +164,7 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 		}
 	}
 	// Without a limit, derived data loses every match, and needs no collected one.
-	erasure.HasOmittedMatches = selector.IsLimited() && len(erasure.AttributeHashes) < len(request.Rules) &&
-		s.state.HasUnfinishedMatches(&selector)
+	erasure.HasOmittedMatches = selector.IsLimited() && erasure.HasMatchRules && s.state.HasUnfinishedMatches(&selector)
 	if masker.HasContextPattern() && s.state.GetClusterVersion() >= model.Version060 {
 		erasure.AttributeHashes = append(erasure.AttributeHashes, contextPatternHash)
 	}

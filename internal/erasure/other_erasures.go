@@ -32,7 +32,8 @@ func (s *step) checkOtherErasures(ctx context.Context) error {
 // canShareValues reports whether erasure can select a value that the running erasure other has masked.
 func (s *Service) canShareValues(ctx context.Context, erasure, other *catalog.Erasure) (bool, error) {
 	// Without a limit, erasure masks every match in derived data, and needs only the result of a predecessor.
-	canLackMatches := other.HasOmittedMatches && (erasure.Selector.IsLimited() || erasure.RuleDigest == other.RuleDigest)
+	canLackMatches := (other.HasOmittedMatches || other.HasOmittedValues) &&
+		(erasure.Selector.IsLimited() || erasure.RuleDigest == other.RuleDigest)
 	if erasure.LacksValuesOf(other) || canLackMatches {
 		return true, nil
 	}
@@ -49,7 +50,7 @@ func (s *Service) canShareValues(ctx context.Context, erasure, other *catalog.Er
 	}
 	values, err := openValues(other.SealedValues, record.Key)
 	return slices.ContainsFunc(values, func(value redact.AttributeValue) bool {
-		return value.Kind == redact.KindMatch && masker.MaskString(value.Text) != value.Text
+		return value.Kind != redact.KindCopy && masker.MaskString(value.Text) != value.Text
 	}), err
 }
 

@@ -1,9 +1,11 @@
 package erasure
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 )
@@ -38,6 +40,9 @@ func TestErasureAwaitsAnotherOnlyForItsOwnValues(t *testing.T) {
 				}
 			}
 			other := createErasure(1, redact.Rule{Pattern: `\S+@\S+`}, redact.AttributeValue{Kind: redact.KindMatch, Text: address})
+			if testCase.rule.Value != "" { // It can also have collected the address by its key.
+				other = createErasure(1, redact.Rule{Attribute: "email"}, redact.AttributeValue{Text: address})
+			}
 			other.HasOmittedMatches = testCase.hasOmittedMatches
 			erasure := createErasure(2, testCase.rule)
 			if testCase.isUnlimited {
@@ -58,4 +63,20 @@ func TestRuleDigestDependsOnlyOnWhatRulesSelect(t *testing.T) {
 	if computeRuleDigest([]redact.Rule{{Value: "ravi"}, {Attribute: "user.email"}}) == digest {
 		t.Errorf("another value has digest=%d too", digest)
 	}
+}
+
+func TestTwoErasuresGiveALabelOneMask(t *testing.T) {
+	maskLabel := func() string {
+		key := redact.NewKey()
+		masker, err := openMasker(&catalog.Erasure{SealedRules: sealRules([]redact.Rule{{Value: "asha"}}, key)}, key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return masker.MaskIdentifier("asha")
+	}
+	var violation error
+	if first, second := maskLabel(), maskLabel(); first != second {
+		violation = fmt.Errorf("one series gets the masks %s and %s", first, second)
+	}
+	knownbugtest.ExpectFailure(t, "two_erasures_divide_series", violation)
 }

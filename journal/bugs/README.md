@@ -42,6 +42,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A running pod that has never delivered is not noticed](running-pod-without-records-is-unnoticed.md)
 - [A log template keeps the first words of a value with a JSON escape](template-keeps-start-of-escaped-value.md)
 - [A pattern masks the truncated sentences of incidents](truncation-masks-unmatched-text.md)
+- [Two erasures divide a series between their masks](two-erasures-divide-series.md)
 - [Some spellings keep a value](unusual-spelling-keeps-value.md)
 - [A majority waits if one zone fails as another returns](zone-swap-stalls-majority.md)
 
@@ -169,6 +170,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A burst at a leader's restart was not limited](burst-at-restart-is-not-limited.md)
 - [The busiest of several hosts that fail alike was named as the dependency](busiest-of-failing-hosts-is-named.md)
 - [A repeated listing could fail after its part was archived](cached-first-rows-lack-archived-entry.md)
+- [After a canceled erasure of an attribute, one by value kept the value in alerts](canceled-attribute-hides-match.md)
 - [A card across a line break of base64 was stored](card-across-line-break-of-base64.md)
 - [The card rule masked times, addresses and trace IDs](card-rule-masks-timestamps.md)
 - [The card rule missed spellings and lengths](card-rule-misses-spellings.md)

@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** Only [removed nodes](removed-node-stores-erased-value.md) compared their records with the complete erasures.
 
-**Fix.** A record is stored without its text if its request began before a complete erasure of its tenant, or, for a record of an earlier process, before the end of one.
+**Fix.** A record is stored without its text if its request began before the end of a complete erasure of its tenant. Those of a member's last 5 s keep it, like any later search.
+The first form compared with the start of the erasure, and an independent model tester found that it missed a tail that was opened meanwhile.
 
 **Cost.** Those records lack their URL, body and error, whatever was erased. A listing takes the URL and the body from the record of the request's start, if there is one.
 

@@ -8,12 +8,12 @@ Status: limit
 
 **Cause.** The repeat finds masked rows, so it has no value to search for, and it knew nothing of the first one's result.
 
-**Fix.** An erasure that has left a label, or has exceeded a limit on values, keeps a digest of its rules. A later one with that digest and some of its masked rows is `incomplete`, and names it.
+**Fix.** An erasure that has left a label, or has exceeded a limit on values, keeps a digest of its rules. So does one that is canceled before it has searched the labels that rules derive, a gap that another tester found. A later one with that digest and some of its masked rows is `incomplete`, and names it.
 A repeat that overlaps the first [waits for it](repeat-ends-before-cancel.md). The digest has 16 bits, so that it reveals no value.
 
 **Why the rest stays.** The values and the key are deleted. So nothing tells whether other rules select the same values, or whether the copies have been erased since.
 Reporting every later erasure of those rows would make all of them `incomplete` for ever, which is [a bug](canceled-erasure-makes-others-incomplete.md) after a cancel.
 
-**Cost.** The repeat stays `incomplete` after the operator has erased the copies. One of 65,536 erasures with other rules is `incomplete` too. Erasures from before `finalize-upgrade` have no digest.
+**Cost.** The repeat stays `incomplete` after the operator has erased the copies, and after such a cancel even if there are none. One of 65,536 erasures with other rules is `incomplete` too. Erasures from before `finalize-upgrade` have no digest.
 
-**Test.** `TestRepeatNamesTheErasureThatHasLeftCopies`, and on real processes `TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed`, which failed without the fix. `TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies` is an expected failure.
+**Test.** `TestRepeatNamesTheErasureThatHasLeftCopies`, and on real processes `TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed`, which failed without the fix, and `TestRepeatNamesAnErasureThatWasCanceledBeforeItsScanOfLabels`. `TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies` is an expected failure.

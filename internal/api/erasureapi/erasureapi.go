@@ -228,8 +228,8 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 				"ended early, so notes, alerts and audit records can quote their values without the key or context; erase those by value")
 	}
 	if entry.IncompletePredecessor != 0 {
-		result.Remaining = append(result.Remaining, fmt.Sprintf("erasure id=%016x has masked rows with the same rules, and has "+
-			"left copies of their values, which no repeat can find; see its status", entry.IncompletePredecessor))
+		result.Remaining = append(result.Remaining, fmt.Sprintf("erasure id=%016x has masked rows with the same rules, and can "+
+			"have left copies of their values, which no repeat can find; see its status or, if it was canceled, the labels that rules derive", entry.IncompletePredecessor))
 	}
 	if entry.Phase == catalog.ErasureComplete {
 		result.UnmatchedRules = listRuleIndexes(entry.UnmatchedRules)

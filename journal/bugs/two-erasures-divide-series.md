@@ -1,0 +1,17 @@
+# Two erasures divide a series between their masks
+
+Status: open
+
+**Found by** an independent model tester.
+
+**Symptom.** After a lost response of `admin erase`, two equal erasures ran at once. The parts of one series had alternating masks, so a sum counted it twice for 5 minutes at each border, and a rate fell to 0.85.
+
+**Cause.** The mask of a label has a hash under the key of its erasure, and nothing ordered their scans.
+
+**Attempt.** An erasure now scans only after an earlier one with the same rules and some of its rows has masked those. That fixes the retry.
+It fails for a repeat after a cancel during the scan, whose key is deleted, and for concurrent erasures that select one label with different rules. Ordering all erasures would hold each behind any that is stuck.
+A key that outlasts its erasure would let a guess be tested against the mask. A redaction rule for the label avoids both, because erasures then use its mask.
+
+**Cost.** A repeat waits in `masking_rows` while the first is stuck there. Erasures from before `finalize-upgrade` are not ordered.
+
+**Test.** `TestOnlyTheLaterOfTwoEqualErasuresWaitsForAScan` and `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies`. `TestTwoErasuresGiveALabelOneMask` is an expected failure.
