@@ -11,16 +11,17 @@ Status: open
 **Fix.** Partial. A group replays its transitions so that, when an episode is posted, only alerts of the group that enclose it fire in Alertmanager. That needs no knowledge of the inhibition rules.
 An old firing that no resolution waits for is held for 12 s, in which other groups poll and resolve their alerts. All targets of that case now page, in one group and in several.
 
-With 40 random pairs and a real Alertmanager 0.25, these pages were lost. Each cell is one run, or two after the fix in one group.
+With 40 random pairs and a real Alertmanager 0.25, these pages were lost. Each cell is one or two runs.
 
 | Groups and stall | Due | 0.5.0 | Before | After |
 |---|---|---|---|---|
 | One, 90 s | 18 | 2 | 4 | 0 |
+| One, 90 s without watermarks | 18 | 4 | 6 | 0 |
 | Two, 90 s | 18 | 3 | 3 | 3 |
 | One, 100 s with a `max_wait` of 60 s | 14 | 7 | 5 | 2 or 3 |
 
-**Still open.** The losses of the second row had a source that started later in the other group. A target that a resolution of its own group waits for does not wait for other groups either.
-In the third row, two targets were posted on time while late data held their source, and one met a source whose [resolution was deferred](catch-up-resolves-alert-within-group-wait.md).
+**Still open.** The losses with two groups had a source that started later in the other group. A target that a resolution of its own group waits for does not wait for other groups either.
+In the last row, two targets were posted on time while late data held their source, and one met a source whose [resolution was deferred](catch-up-resolves-alert-within-group-wait.md).
 
 **Rejected without a run.**
 
