@@ -43,9 +43,6 @@ func TestGroupKeepsItsCreationTimeThroughEdits(t *testing.T) {
 		file.GroupCreationSeconds = set.listCreationSeconds(file)
 		set = newRuleSet([]*parsedFile{file}, time.Minute) // Like a node that starts, it has only the file.
 	}
-	if key := parseRuleSet(t, time.Unix(1, 0), "groups: [{name: old, rules: []}]").groups[0].key; set.groups[2].key != key {
-		t.Errorf("the edits have changed key=%s to %s", key, set.groups[2].key)
-	}
 	for index, expected := range []int64{3e9, 2e9, 0} {
 		if current := set.groups[index]; current.createdAt != expected {
 			t.Errorf("group=%s has created_at=%d, expected %d", current.Name, current.createdAt, expected)

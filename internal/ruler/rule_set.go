@@ -40,7 +40,7 @@ type group struct {
 	rulefile.Group
 	set       *ruleSet
 	tenant    string
-	key       string // See computeGroupKey.
+	key       string // A hash of the file and the name.
 	updatedAt time.Time
 	// createdAt, in Unix nanoseconds, precedes its records. It is zero if it is unknown.
 	createdAt int64
@@ -59,13 +59,13 @@ func newRuleSet(files []*parsedFile, defaultInterval time.Duration) *ruleSet {
 	set := &ruleSet{files: files, groupsByKey: map[string]*group{}, producers: map[string][]producer{}}
 	for _, file := range files {
 		for index, definition := range file.groups {
-			current := &group{Group: *definition, set: set, tenant: file.Tenant, updatedAt: time.Unix(0, file.UpdatedAt)}
+			key := computeGroupKey(definition)
+			current := &group{Group: *definition, set: set, tenant: file.Tenant, key: key, updatedAt: time.Unix(0, file.UpdatedAt)}
 			if len(file.GroupCreationSeconds) == len(file.groups) {
 				current.createdAt = file.GroupCreationSeconds[index] * int64(time.Second)
 			}
-			current.key = computeGroupKey(definition, current.createdAt)
 			current.Interval, current.index = cmp.Or(current.Interval, defaultInterval), len(set.groups)
-			set.groups, set.groupsByKey[current.key] = append(set.groups, current), current
+			set.groups, set.groupsByKey[key] = append(set.groups, current), current
 			for _, rule := range current.Rules {
 				if rule.Record != "" {
 					set.producers[rule.Record] = append(set.producers[rule.Record], producer{current, rule})
@@ -77,24 +77,16 @@ func newRuleSet(files []*parsedFile, defaultInterval time.Duration) *ruleSet {
 	return set
 }
 
-// computeGroupKey includes a createdAt other than zero, so that a group needs no record of a deleted one of its name.
-func computeGroupKey(definition *rulefile.Group, createdAt int64) string {
-	identity := []string{definition.File, definition.Name}
-	if createdAt != 0 {
-		identity = append(identity, fmt.Sprint(createdAt))
-	}
-	return fmt.Sprintf("%x", xxh3.Hash128(wire.Marshal(identity)).Bytes())
+func computeGroupKey(definition *rulefile.Group) string {
+	return fmt.Sprintf("%x", xxh3.Hash128(wire.Marshal([]string{definition.File, definition.Name})).Bytes())
 }
 
 // listCreationSeconds returns the catalog.RuleFile.GroupCreationSeconds of file, which changes s.
 func (s *ruleSet) listCreationSeconds(file *parsedFile) []int64 {
-	seconds, byName := make([]int64, len(file.groups)), map[[2]string]*group{}
-	for _, earlier := range s.groups {
-		byName[[2]string{earlier.File, earlier.Name}] = earlier
-	}
+	seconds := make([]int64, len(file.groups))
 	for index, definition := range file.groups {
 		createdAt := file.UpdatedAt
-		if earlier := byName[[2]string{definition.File, definition.Name}]; earlier != nil {
+		if earlier := s.groupsByKey[computeGroupKey(definition)]; earlier != nil {
 			createdAt = earlier.createdAt
 		}
 		seconds[index] = createdAt / int64(time.Second)

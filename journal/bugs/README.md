@@ -33,6 +33,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
+- [A recreated rule group does not start while the bucket is down](recreated-rule-group-waits-for-bucket.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
 - [A restore forgets which parts can have resends](restore-forgets-order-of-resends.md)

@@ -11,9 +11,8 @@ Found by an independent model tester.
 **Fix.** From cluster version 6, a rule file in the catalog has the creation time of each group, and the search starts there. If the key has records from before, the group's first append
 conflicts, and it searches all. A first fix kept that time in memory, which a node lacked if it started before the group's first evaluation.
 
-A group that was deleted and loaded again still waited for the bucket if its old records were cold, which needs `tiers.warm` under 3 days. So the creation time is also part of its key.
-The earlier group then ends like one that was renamed.
+**Limit.** A group that is deleted and loaded again [still waits](recreated-rule-group-waits-for-bucket.md) for the bucket if its old records are cold.
 
-**Cost.** 5 bytes of the catalog for each group. A group that replaces a deleted or unparsable one restarts `for` of its pending alerts.
+**Cost.** 5 bytes of the catalog for each group.
 
-**Test.** `TestNewIncidentsAndGroupsNeedNoColdRecord` and `TestGroupKeepsItsCreationTimeThroughEdits`. A variant of the first that restarts each node after the creation failed with the first fix, and passes. The first also has a recreated file, seen failing.
+**Test.** `TestNewIncidentsAndGroupsNeedNoColdRecord` and `TestGroupKeepsItsCreationTimeThroughEdits`. A variant of the first that restarts each node after the creation failed with the first fix, and passes.

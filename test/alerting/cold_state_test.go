@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
@@ -59,11 +61,27 @@ func TestNewIncidentsAndGroupsNeedNoColdRecord(t *testing.T) {
 		})
 	}
 	putGroups("new", 5)
-	putGroups("recreated", 5)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if created, err := store.CreateIncident(ctx, client.IncidentUpdate{Title: "New"}); err != nil || created.ID != 2 {
 		t.Errorf("the new incident has id=%d and error=%v", created.ID, err)
 	}
 	waitForEvaluation(t, store, time.Now())
+
+	startTime := time.Now()
+	putGroups("recreated", 5)
+	var violation error
+	waittest.WaitUntil(t, waitTimeout, "the recreated groups have been evaluated, or one has failed", func() bool {
+		groups, err := store.ListRuleGroups(t.Context())
+		evaluatedCount := 0
+		for _, group := range groups {
+			if group.File == "recreated" && strings.Contains(group.Rules[0].LastError, "cannot be read from any copy") {
+				violation = fmt.Errorf("group=%s has error=%q", group.Name, group.Rules[0].LastError)
+			} else if group.File == "recreated" && group.LastEvaluation.After(startTime) {
+				evaluatedCount++
+			}
+		}
+		return err == nil && (violation != nil || evaluatedCount == 5)
+	})
+	knownbugtest.ExpectFailure(t, "recreated_rule_group_waits_for_bucket", violation)
 }
