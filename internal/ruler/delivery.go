@@ -44,6 +44,7 @@ type Delivery struct {
 	// canReplay needs a caller of Send that follows the returned delay.
 	canReplay       bool
 	replayStartTime time.Time // Zero outside a replay.
+	failedPostTime  time.Time // Of the last post, if that has failed during a replay.
 
 	mutex     sync.Mutex
 	delivered deliveryTimes // Each destination has all transitions through its time.
@@ -136,6 +137,9 @@ func (d *Delivery) postNextTransitions(
 ) (nextDelay time.Duration, firstDeferredTime int64, err error) {
 	defer admission.RecoverPanic(&err)
 	now, posted := d.getTime(), d.listPostedTransitions(histories)
+	if !d.failedPostTime.IsZero() { // A replay stands still while Alertmanager is down.
+		d.replayStartTime, d.failedPostTime = d.replayStartTime.Add(now.Sub(d.failedPostTime)), time.Time{}
+	}
 	pending := listPendingTransitions(histories, posted)
 	isNew := make([]bool, len(histories))
 	for _, current := range d.chooseTransitions(pending, now) {
@@ -181,6 +185,8 @@ func (d *Delivery) postNextTransitions(
 		if d.posted = postedByKey; nextDelay == 0 {
 			d.replayStartTime = time.Time{}
 		}
+	} else if !d.replayStartTime.IsZero() {
+		d.failedPostTime = now
 	}
 	return nextDelay, firstDeferredTime, err
 }

@@ -43,6 +43,7 @@ func TestStalledAnnotatorDelaysANotificationOnlyByItsTimeout(t *testing.T) {
 func newEpisode(name string, startMillis, endMillis int64) Notification {
 	return Notification{
 		Labels: map[string]string{"alertname": name}, StartsAt: convertMillis(startMillis), EndsAt: convertMillis(endMillis),
+		ruleKey: name,
 	}
 }
 

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -136,7 +137,7 @@ func TestCatchUpKeepsInhibitions(t *testing.T) {
 }
 
 func TestReplayedAlertMeetsOnlyThoseThatEncloseIt(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(100) {
 		random, episodes := rand.New(rand.NewPCG(seed, 0)), map[string]Notification{}
 		for index := range 30 {
 			name, startMillis := fmt.Sprint(index), 5000*(1+random.Int64N(20))
@@ -144,7 +145,11 @@ func TestReplayedAlertMeetsOnlyThoseThatEncloseIt(t *testing.T) {
 			if endMillis > 130_000 {
 				endMillis = 0
 			}
-			episodes[name] = newEpisode(name, startMillis, endMillis)
+			episode := newEpisode(name, startMillis, endMillis)
+			if seed%2 == 1 {
+				episode.ruleKey = fmt.Sprint(index % 3)
+			}
+			episodes[name] = episode
 		}
 		alertmanager := newSimulatedAlertmanager()
 		group := alertmanager.newGroup()
@@ -154,7 +159,8 @@ func TestReplayedAlertMeetsOnlyThoseThatEncloseIt(t *testing.T) {
 			inhibitors, hasFlushed := alertmanager.inhibitors[name]
 			if !hasFlushed || alertmanager.firing[name] != episode.EndsAt.IsZero() || slices.ContainsFunc(inhibitors, func(other string) bool {
 				end := episodes[other].EndsAt
-				return episodes[other].StartsAt.After(episode.StartsAt) || !end.IsZero() && (episode.EndsAt.IsZero() || end.Before(episode.EndsAt))
+				return episodes[other].ruleKey != episode.ruleKey &&
+					(episodes[other].StartsAt.After(episode.StartsAt) || !end.IsZero() && (episode.EndsAt.IsZero() || end.Before(episode.EndsAt)))
 			}) {
 				t.Fatalf("seed=%d: episode=%+v has has_flushed=%v and inhibitors=%v", seed, episode, hasFlushed, inhibitors)
 			}
@@ -174,6 +180,56 @@ func TestReplayDelaysAFiringOnlyByItsTimeout(t *testing.T) {
 	if len(alertmanager.inhibitors) != len(episodes)+1 || len(alertmanager.firing) != 1 {
 		t.Errorf("page_count=%d and firing=%v, expected all pages and one firing", len(alertmanager.inhibitors), alertmanager.firing)
 	}
+}
+
+func TestFailedPostsDoNotCountTowardsTheReplay(t *testing.T) {
+	for name, isDown := range map[string]func(now time.Time, callCount int) bool{
+		"outage":            func(now time.Time, _ int) bool { return now.UnixMilli() < 100_000 },
+		"every second post": func(_ time.Time, callCount int) bool { return callCount%2 == 0 },
+	} {
+		alertmanager, callCount := newSimulatedAlertmanager(), 0
+		group := alertmanager.newGroup()
+		group.delivery.delivered.Alertmanager = 500
+		group.delivery.post = func(ctx context.Context, tenant string, alerts []Notification) error {
+			if callCount++; isDown(alertmanager.now, callCount) {
+				return errors.New("unreachable")
+			}
+			return alertmanager.receiveAlerts(ctx, tenant, alerts)
+		}
+		group.setEpisodes(newEpisode("repeated", 500, 0), newEpisode("source", 1000, 2000), newEpisode("target", 3000, 40_000))
+		if alertmanager.simulateDelivery(t, 40_000, 200_000, group); !alertmanager.hasPagedTarget() {
+			t.Errorf("%s: alertmanager=%+v, expected a page of target", name, alertmanager)
+		}
+	}
+}
+
+// Alertmanager usually notifies of one rule's alerts together, and then waits for group_interval.
+func TestConsecutiveEpisodesOfOneRuleAreOnePost(t *testing.T) {
+	delivery, _, alertmanager := newTestDelivery()
+	delivery.canReplay, delivery.getTime = true, func() time.Time { return convertMillis(25_000) }
+	episodes := []Notification{
+		newEpisode("a", 1000, 20_000), newEpisode("b", 1000, 0), newEpisode("c", 2000, 20_000), newEpisode("other", 3000, 20_000),
+		newEpisode("d", 4000, 20_000),
+	}
+	for _, index := range []int{0, 1, 2, 4} {
+		episodes[index].ruleKey = "shared"
+	}
+	for range 2 {
+		delivery.Send(t.Context(), episodes, convertMillis(25_000))
+	}
+	alertmanager.expectCalls(t, "[a+1000 b+1000 c+2000]", "[a+1000 b+1000 c+2000 other+3000]")
+}
+
+func TestKnownBugReplayDividesANotificationGroup(t *testing.T) {
+	alertmanager := newSimulatedAlertmanager()
+	group := alertmanager.newGroup()
+	group.setEpisodes(newEpisode("a", 1000, 70_000), newEpisode("b", 6000, 0))
+	alertmanager.simulateDelivery(t, 90_000, 130_000, group)
+	var violation error
+	if alertmanager.flushTimes["b"].After(alertmanager.flushTimes["a"]) {
+		violation = fmt.Errorf("flush_times=%v differ for alerts that started within one group_wait", alertmanager.flushTimes)
+	}
+	knownbugtest.ExpectFailure(t, "catch_up_divides_notification_group", violation)
 }
 
 func TestTimelyTransitionsAreOnePost(t *testing.T) {

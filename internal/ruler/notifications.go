@@ -24,6 +24,7 @@ type Notification struct {
 	// EndedFingerprints has those with which a resolved alert has fired. After a mask, they are not all that of Labels.
 	EndedFingerprints []uint32
 
+	ruleKey         string
 	delay           time.Duration // See addDelay.
 	resolutionDueAt int64         // That of the alert.
 	isRepeated      bool          // Alertmanager has already got this transition.
@@ -146,7 +147,7 @@ func (s *groupState) listNotifications() (notifications []Notification) {
 		for _, current := range rule.Alerts {
 			if current.FiredAt != 0 {
 				notifications = append(notifications, Notification{
-					Labels: current.Labels, Annotations: current.Annotations, Query: rule.Query,
+					Labels: current.Labels, Annotations: current.Annotations, Query: rule.Query, ruleKey: rule.Key,
 					StartsAt: convertMillis(current.FiredAt), EndsAt: convertMillis(current.ResolvedAt),
 					EndedFingerprints: current.listEndedFingerprints(isCurrent), delay: current.Delay, resolutionDueAt: current.ResolutionDueAt,
 				})

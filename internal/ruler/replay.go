@@ -9,8 +9,8 @@ import (
 
 // Alertmanager notifies at once of a firing whose start is older than group_wait, unless an alert that it has at that
 // moment inhibits it. Its next flush is minutes later. The inhibition rules are unknown here, so a group that has caught
-// up replays its transitions in an order with this invariant: when an episode is posted, each alert of the group that
-// fires in Alertmanager has started no later and ends no earlier. An inhibition by such an alert has held throughout.
+// up replays its transitions in an order with this invariant: when an episode is posted, each alert of the group's
+// other rules that fires in Alertmanager has started no later and ends no earlier. Its inhibition has held throughout.
 
 const (
 	// defaultGroupWait is that of Alertmanager. firstFlushDelay adds a margin for its notification.
@@ -26,6 +26,7 @@ const (
 // pendingTransition is the first transition of one alertHistory that Alertmanager lacks.
 type pendingTransition struct {
 	historyIndex           int
+	ruleKey                string
 	isResolution           bool
 	startMillis, endMillis int64 // Of its episode, in evaluation times.
 	// postedStart is the start that Alertmanager gets.
@@ -51,7 +52,7 @@ func listPendingTransitions(histories []alertHistory, posted []postedTransition)
 			continue
 		}
 		current := pendingTransition{
-			historyIndex: index, isResolution: !next.EndsAt.IsZero(),
+			historyIndex: index, ruleKey: next.ruleKey, isResolution: !next.EndsAt.IsZero(),
 			startMillis: next.StartsAt.UnixMilli(), endMillis: unresolvedEndMillis, postedStart: next.getPostedStart(),
 			firstFlushTime: posted[index].groupWaitEnd,
 		}
@@ -107,7 +108,7 @@ func (d *Delivery) chooseTransitions(pending []pendingTransition, now time.Time)
 	return chooseReplayStep(pending, now, now.Sub(d.replayStartTime))
 }
 
-// chooseReplayStep returns the outermost episodes that end no later than the next resolution, or else that resolution.
+// chooseReplayStep returns the first episodes that end no later than the next resolution, or else that resolution.
 func chooseReplayStep(pending []pendingTransition, now time.Time, replayDuration time.Duration) []pendingTransition {
 	// A later episode must be in time for the flush that its labels wait for. Alertmanager would not flush it at once.
 	if repeated := slices.DeleteFunc(slices.Clone(pending), func(current pendingTransition) bool {
@@ -126,11 +127,19 @@ func chooseReplayStep(pending []pendingTransition, now time.Time, replayDuration
 	}
 	firings = slices.DeleteFunc(firings, func(current pendingTransition) bool { return current.endMillis > firstEndMillis })
 	if len(firings) > 0 {
-		first := slices.MinFunc(firings, compareEpisodes)
+		slices.SortStableFunc(firings, compareEpisodes)
+		first := firings[0]
 		if len(resolutions) == 0 && now.Sub(first.postedStart) >= defaultGroupWait && replayDuration < catchUpSpread {
 			return nil
 		}
-		return slices.DeleteFunc(firings, func(current pendingTransition) bool { return compareEpisodes(current, first) != 0 })
+		// The alerts of one rule usually share a notification, after which Alertmanager waits for group_interval.
+		count := 1
+		for isOneRule := true; count < len(firings); count++ {
+			if isOneRule = isOneRule && firings[count].ruleKey == first.ruleKey; !isOneRule && compareEpisodes(firings[count], first) != 0 {
+				break
+			}
+		}
+		return firings[:count]
 	}
 	return slices.DeleteFunc(resolutions, func(current pendingTransition) bool { return current.endMillis > firstEndMillis })
 }

@@ -6,6 +6,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [A canceled erasure makes later ones of other rules incomplete](canceled-erasure-makes-others-incomplete.md)
+- [After a catch-up, only the first alerts of a notification group page](catch-up-divides-notification-group.md)
 - [An alert that outlasted its inhibition does not page in a catch-up](catch-up-loses-page-after-inhibition.md)
 - [An alert that was always inhibited pages in a catch-up](catch-up-pages-inhibited-alert.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)

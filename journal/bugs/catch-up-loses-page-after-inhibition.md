@@ -8,8 +8,9 @@ Status: open
 
 **Cause.** The target's firing was posted before the source's resolution. Its start is older than `group_wait`, so Alertmanager flushed it at once, while it was inhibited. Its resolution followed long before the next flush.
 
-**Fix.** Partial. A group replays its transitions so that, when an episode is posted, only alerts of the group that enclose it fire in Alertmanager. That needs no knowledge of the inhibition rules.
+**Fix.** Partial. A group replays its transitions so that, when an episode is posted, of the group's other rules only alerts that enclose it fire in Alertmanager. That needs no knowledge of the inhibition rules.
 An old firing that no resolution waits for is held for 12 s, in which other groups poll and resolve their alerts. All targets of that case now page, in one group and in several.
+An independent model tester found that an outage of Alertmanager used up the replay's 45 s, so failed posts no longer count (`TestFailedPostsDoNotCountTowardsTheReplay`, seen failing).
 
 With 40 random pairs and a real Alertmanager 0.25, these pages were lost. Each cell is one or two runs.
 

@@ -11,4 +11,4 @@ Status: open
 **Failed attempt.** The key included the group's creation time, and the groups started. But the deleted group then had a delivery of its own, whose late resolution replaced the new group's firing in Alertmanager
 for a minute. A restart of Alertmanager or of a node was enough, in any configuration, so it was undone. Ignoring unreadable records instead can drop the resolutions of the deleted group.
 
-**Test.** `TestNewIncidentsAndGroupsNeedNoColdRecord` has the expected failure.
+**Test.** `TestKnownBugRecreatedGroupWaitsForTheBucket`, an expected failure.
