@@ -232,6 +232,22 @@ func TestKnownBugReplayDividesANotificationGroup(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "catch_up_divides_notification_group", violation)
 }
 
+func TestKnownBugPausedOwnerRepeatsItsReplay(t *testing.T) {
+	alertmanager := newSimulatedAlertmanager()
+	paused, next := alertmanager.newGroup(), alertmanager.newGroup()
+	paused.setEpisodes(newEpisode("target", 10_000, 55_000))
+	next.setEpisodes(paused.episodes...)
+	alertmanager.simulateDelivery(t, 70_000, 78_000, paused)
+	if alertmanager.simulateDelivery(t, 85_000, 128_000, next); !alertmanager.hasPagedTarget() || len(alertmanager.firing) > 0 {
+		t.Fatalf("alertmanager=%+v, expected a page and a resolution from the next owner", alertmanager)
+	}
+	var violation error
+	if alertmanager.simulateDelivery(t, 128_000, 128_250, paused); len(alertmanager.firing) > 0 {
+		violation = fmt.Errorf("firing=%v after the resolution by the next owner", alertmanager.firing)
+	}
+	knownbugtest.ExpectFailure(t, "paused_owner_repeats_replay", violation)
+}
+
 func TestTimelyTransitionsAreOnePost(t *testing.T) {
 	delivery, _, alertmanager := newTestDelivery()
 	delivery.canReplay, delivery.delivered.Alertmanager = true, 89_000
