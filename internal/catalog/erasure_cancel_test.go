@@ -185,8 +185,8 @@ func TestRepeatNamesAnErasureThatWasCanceledBeforeItsScanOfLabels(t *testing.T) 
 
 func TestOnlyTheLaterOfTwoEqualErasuresWaitsForAScan(t *testing.T) {
 	f := newFixture(t)
-	findPredecessor := func(id uint64, ruleDigest uint16, service string) uint64 {
-		erasure := Erasure{ID: id, RuleDigest: ruleDigest, Selector: Selector{Tenant: testTenant, Times: model.AllTime, Services: []string{service}}}
+	findPredecessor := func(id uint64, ruleDigest uint16, services ...string) uint64 {
+		erasure := Erasure{ID: id, RuleDigest: ruleDigest, Selector: Selector{Tenant: testTenant, Times: model.AllTime, Services: services}}
 		if _, err := f.state.GetErasure(id); err != nil {
 			f.mustApply(Command{Erasure: &ErasureCommand{Begin: &erasure}})
 		}
@@ -196,9 +196,10 @@ func TestOnlyTheLaterOfTwoEqualErasuresWaitsForAScan(t *testing.T) {
 	actual := []uint64{
 		findPredecessor(id, 1, "checkout"), findPredecessor(id+1, 1, "checkout"), findPredecessor(id+2, 2, "checkout"),
 		findPredecessor(id+3, 1, "mailer"), findPredecessor(id, 1, "checkout"),
+		findPredecessor(id+4, 1, "checkout", "ledger"), findPredecessor(id+5, 1), // A wider one has rows that no other masks.
 	}
 	f.updateErasure(ErasureCommand{EndsStep: true})
-	if actual, expected := append(actual, findPredecessor(id+1, 1, "checkout")), []uint64{0, id, 0, 0, 0, 0}; !slices.Equal(actual, expected) {
+	if actual, expected := append(actual, findPredecessor(id+1, 1, "checkout")), []uint64{0, id, 0, 0, 0, 0, 0, 0}; !slices.Equal(actual, expected) {
 		t.Errorf("predecessors=%v, expected %v", actual, expected)
 	}
 }

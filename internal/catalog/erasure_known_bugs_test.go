@@ -72,3 +72,24 @@ func TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "repeat_with_other_rules_is_complete", violation)
 }
+
+func TestRepeatIsCompleteOnceTheKeptLabelIsErased(t *testing.T) {
+	f, rows := newFixture(t), Selector{Tenant: testTenant, Times: model.AllTime}
+	completeErasure := func(erasure Erasure) Erasure {
+		for f.mustApply(Command{Erasure: &ErasureCommand{Begin: &erasure}}); erasure.IsRunning(); {
+			f.mustApply(Command{Erasure: &ErasureCommand{ID: erasure.ID, Step: erasure.Step, EndsStep: true}})
+			erasure, _ = f.state.GetErasure(erasure.ID)
+		}
+		return erasure
+	}
+	completeErasure(Erasure{
+		ID: 1, RuleDigest: 1, Selector: rows, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1},
+		LabelMatches: redact.LabelMatches{Derived: []string{"user"}},
+	})
+	completeErasure(Erasure{ID: 2, RuleDigest: 2, Selector: rows, AttributeHashes: []uint64{redact.HashKey("user")}})
+	var violation error
+	if completeErasure(Erasure{ID: 3, RuleDigest: 1, Selector: rows}).IncompletePredecessor != 0 {
+		violation = errors.New("the repeat is incomplete, although the label is erased")
+	}
+	knownbugtest.ExpectFailure(t, "repeat_stays_incomplete_after_cleanup", violation)
+}

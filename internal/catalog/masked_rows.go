@@ -149,13 +149,13 @@ func (e *Erasure) canLackMatchesOf(other *Erasure) bool {
 		e.Selector.sharesRowsWith(&other.Selector)
 }
 
-// FindScanningPredecessor returns the ID of an earlier erasure with the rules of erasure that still masks some of its
-// rows, or zero. Each has its own key, so their concurrent scans would divide a series between two masks.
+// FindScanningPredecessor returns the ID of an earlier erasure with the rules of erasure that still masks rows, and
+// selects all of its own, or zero. Each has its own key, so their concurrent scans would divide a series between two masks.
 func (s *State) FindScanningPredecessor(erasure *Erasure) uint64 {
 	erasures := s.ListErasures()
 	for index := 0; index < len(erasures) && erasures[index].ID != erasure.ID; index++ {
 		if other := &erasures[index]; other.Phase == ErasingRows && other.RuleDigest != 0 && other.RuleDigest == erasure.RuleDigest &&
-			erasure.Selector.sharesRowsWith(&other.Selector) {
+			other.Selector.hasRowsOf(&erasure.Selector) {
 			return other.ID
 		}
 	}
@@ -225,6 +225,17 @@ func (s *Selector) sharesRowsWith(other *Selector) bool {
 	return s.Tenant == other.Tenant && s.Times.Overlaps(other.Times) &&
 		(len(s.Signals) == 0 || slices.ContainsFunc(s.Signals, other.HasSignal)) &&
 		(len(s.Services) == 0 || slices.ContainsFunc(s.Services, other.HasService))
+}
+
+// hasRowsOf reports whether s selects every row of other.
+func (s *Selector) hasRowsOf(other *Selector) bool {
+	return s.Tenant == other.Tenant && s.Times.Union(other.Times) == s.Times &&
+		containsSelection(s.Signals, other.Signals) && containsSelection(s.Services, other.Services)
+}
+
+// containsSelection takes an empty list for all values.
+func containsSelection[Value comparable](outer, inner []Value) bool {
+	return len(outer) == 0 || len(inner) > 0 && !slices.ContainsFunc(inner, func(value Value) bool { return !slices.Contains(outer, value) })
 }
 
 // hasDerivedRows reports whether anything is stored that could quote a value of erasure.

@@ -16,4 +16,4 @@ Reporting every later erasure of those rows would make all of them `incomplete` 
 
 **Cost.** The repeat stays `incomplete` after the operator has erased the copies, and after such a cancel even if there are none. One of 65,536 erasures with other rules is `incomplete` too. Erasures from before `finalize-upgrade` have no digest.
 
-**Test.** `TestRepeatNamesTheErasureThatHasLeftCopies`, and on real processes `TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed`, which failed without the fix, and `TestRepeatNamesAnErasureThatWasCanceledBeforeItsScanOfLabels`. `TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies` is an expected failure.
+**Test.** `TestRepeatNamesTheErasureThatHasLeftCopies`, and on real processes `TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed`, which failed without the fix, and `TestRepeatNamesAnErasureThatWasCanceledBeforeItsScanOfLabels`. `TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies` and, for the cost, `TestRepeatIsCompleteOnceTheKeptLabelIsErased` are expected failures.

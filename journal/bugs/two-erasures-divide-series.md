@@ -8,8 +8,9 @@ Status: open
 
 **Cause.** The mask of a label has a hash under the key of its erasure, and nothing ordered their scans.
 
-**Attempt.** An erasure now scans only after an earlier one with the same rules and some of its rows has masked those. That fixes the retry.
-It fails for a repeat after a cancel during the scan, whose key is deleted, and for concurrent erasures that select one label with different rules. Ordering all erasures would hold each behind any that is stuck.
+**Attempt.** An erasure now scans only after an earlier one with the same rules and all of its rows has masked those. That fixes the retry.
+At first any shared row made it wait, and an independent model tester found that a wider erasure then masked nothing while a node was down.
+It fails for a repeat after a cancel during the scan, whose key is deleted, and for concurrent erasures that select one label with different rules or a wider scope. Ordering all erasures would hold each behind any that is stuck.
 A key that outlasts its erasure would let a guess be tested against the mask. A redaction rule for the label avoids both, because erasures then use its mask.
 
 **Cost.** A repeat waits in `masking_rows` while the first is stuck there. Erasures from before `finalize-upgrade` are not ordered.
