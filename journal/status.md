@@ -104,7 +104,7 @@ A case took 137 to 156 ms, and 161 to 174 ms. Both have 88 of 96 first causes ri
 - Independent model reviewers checked [the changed tests](loosened-tests.md#tests-that-the-fixes-of-060-changed). Replaced inputs are restored, as assertions or as expected failures.
 - `TestOneZoneCanFailAsAnotherReturns` failed once under load. Its [probable cause](bugs/suspension-with-unreachable-witnesses.md) is fixed, and the test is unchanged.
 - The delays during faults and most [values that masks cannot reach](bugs/values-that-masks-cannot-reach.md) have no expected-failure test.
-- `internal/tier/mover` is not under the race detector: its tests have timeouts of under 2 s, which many then miss. One of them also failed once at a load average of 1,000.
+- `internal/tier/mover` is not under the race detector, which takes 6 minutes there. Its bucket fails 5% of the requests and is retried for 2 s, so a pause of that length can still fail a test.
 - The race detector's runtime crashed once in a `synctest` simulation of the limit on investigations, as in golang/go#78156. Those tests run without it. Other packages still combine the two.
 - `test/erasure`, `test/fault` and `test/upgrade` patch product source by text, so a rename can break them.
 - Not every fix has a test that was seen to fail, or a rerun on real processes. The costs in 107 bug files were inferred from their diffs, not measured.

@@ -113,8 +113,8 @@ func (a *hostAlias) maskHost(texts maskableTexts, origin *block.Origin) {
 	}
 }
 
-// hashCandidates is hashUnmaskableValues for stored rows. A row that can equal no searched one of its own source
-// gets the sender of its alias, which the second result then has.
+// hashCandidates is hashUnmaskableValues for stored rows. Of the two senders of a row with an alias, it prefers the named
+// one, because a shared one has the rows of other hosts too. The second result has the aliases that it has used.
 func (r *rowSearch) hashCandidates(rows *block.Block) ([]xxh3.Uint128, []*hostAlias) {
 	hashes, aliases := hashUnmaskableValues(rows), mapOrigins(rows, r.hostAliases.findAlias)
 	if !slices.ContainsFunc(aliases, func(alias *hostAlias) bool { return alias != nil }) {
@@ -126,12 +126,26 @@ func (r *rowSearch) hashCandidates(rows *block.Block) ([]xxh3.Uint128, []*hostAl
 			aliasHashes[row] = alias.sender
 		}
 	}
-	isOwnCandidate := mapOrigins(rows, r.isOwnCandidate)
+	isNamedCandidate := mapOrigins(rows, func(stored []byte) bool {
+		if alias := r.hostAliases.findAlias(stored); alias != nil && alias.host == "" {
+			return r.canHaveOrigin(stored, alias.sender)
+		}
+		return r.isOwnCandidate(stored)
+	})
 	for row, aliasHash := range addUnmaskableHashes(aliasHashes, rows) {
-		if _, isSearched := r.unequalRows[hashes[row]]; isSearched && isOwnCandidate[row] || aliases[row] == nil {
+		if aliases[row] == nil {
+			continue
+		}
+		namedHash, sharedHash := aliasHash, hashes[row]
+		if aliases[row].host != "" {
+			namedHash, sharedHash = sharedHash, namedHash
+		}
+		hashes[row] = sharedHash
+		if _, isSearched := r.unequalRows[namedHash]; isSearched && isNamedCandidate[row] {
+			hashes[row] = namedHash
+		}
+		if hashes[row] != aliasHash {
 			aliases[row] = nil
-		} else {
-			hashes[row] = aliasHash
 		}
 	}
 	return hashes, aliases

@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** The source of such a batch is its host, or a shared source while a rule masks that. The comparison at the return required equal sources.
 
 **Fix.** That comparison uses what the sender has sent, not what the store has derived (`tier/derived_origins.go`). The mask of a host has a keyed hash, which proves whether a named source is that host, whatever the rules were.
-A later row that can equal no row of its own source is then compared with those of the other. The change only adds such pairs, and the search of a resend is as before.
+A later row is then compared with the rows of the named source at its time, or else with those of the shared one. The search of a resend is as before.
+Preferring the row's own source let a tester's masked resend remove the line of another host behind a gateway.
 
 **Failed attempts.**
 
@@ -20,5 +21,5 @@ A later row that can equal no row of its own source is then compared with those 
 
 **Cost.** A return in a tenant with rules computes a hash for each pair of a named source and a masked host in the compared blocks.
 
-**Test.** `TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged` failed without the fix, and has other hosts and sources as its opposite. See also `TestResendWithoutAMaskReplacesOnlyTheLineOfItsHost` and
+**Test.** `TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged` failed without the fix, and has other hosts and sources as its opposite. See also `TestResendWithoutAMaskReplacesOnlyTheLineOfItsHost`, `TestResendWithAMaskReplacesNoLineOfAGatewayOfItsService` and
 `TestEqualLineOfAGatewayHidesNoResendWithAMask`. On processes, all 13 sequences have exact counts, and equal lines of two hosts are kept.

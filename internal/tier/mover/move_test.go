@@ -316,6 +316,7 @@ func TestOneBackupBetweenFailuresReleasesNoObject(t *testing.T) {
 	c.advanceTime(time.Hour)
 	endCount := callCount.Load() + 4
 	c.waitUntil("two backups have succeeded", func() bool { return callCount.Load() > endCount })
+	c.nodes[0].stopMover()
 	requireSuccess(t, c.nodes[0].deleteGarbageObjects(t.Context()))
 	if c.countStoredCopies() != 1 || len(c.state.ListGarbage()) != 1 {
 		t.Errorf("the object was deleted; garbage=%+v", c.state.ListGarbage())

@@ -435,6 +435,28 @@ func TestEqualLineOfAGatewayHidesNoResendWithAMask(t *testing.T) {
 	requireSuccess(t, s.checkRowCount(2))
 }
 
+func TestDirectLineOfAHostHidesNoResendOfItsGateway(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	buildGatewayRows := func(host string) *block.Block {
+		return blocktest.Build("a", model.Logs,
+			blocktest.Row{"time": s.lineTime, "service": "b", "host": host, "source": model.SharedSourcePrefix + "0"})
+	}
+	s.returnAfterResend(block.Concatenate(s.buildAttempts(attempt{"h", "", false}), buildGatewayRows("h")), func() *block.Block {
+		return buildGatewayRows(s.buildAttempts(attempt{"h", "", true}).GetOrigin(0).Host)
+	})
+	requireSuccess(t, s.checkRowCount(2))
+}
+
+func TestResendWithAMaskReplacesNoLineOfAGatewayOfItsService(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	gatewayRows := blocktest.Build("a", model.Logs,
+		blocktest.Row{"time": s.lineTime, "service": "a", "host": "g", "source": model.SharedSourcePrefix + "0"})
+	expected := blocktest.FormatRows(gatewayRows, s.buildAttempts(attempt{"h", "", true}))
+	s.returnAfterResend(block.Concatenate(gatewayRows, s.buildAttempts(attempt{"h", "", false})),
+		func() *block.Block { return s.buildAttempts(attempt{"h", "", true}) })
+	s.verifyRows(s.nodes[0], s.state.GetNewestEpoch(), expected)
+}
+
 func TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		lost, resent  attempt
