@@ -49,11 +49,12 @@ func decodeSeverityNumber(fields string, version int) int64 {
 }
 
 func TestLevelsOfPinoBunyanAndSerilog(t *testing.T) {
-	const infoNumber, warnNumber, errorNumber, fatalNumber = 9, 13, 17, 21
+	const infoNumber, warnNumber, errorNumber = 9, 13, 17
 	const process = `{"key":"pid","value":{"intValue":"7"}},{"key":"hostname","value":{"stringValue":"a"}}`
 	checkSeverityNumbers(t, map[string][2]int64{
 		formatBody(`{"level":50,"time":1799570000000,"msg":"failed"}`):                                  {0, errorNumber},
-		formatBody(`{"level":30,"time":1799570000000,"severity":"critical","msg":"alert saved"}`):       {fatalNumber, infoNumber},
+		formatBody(`{"level":40,"time":"08:00:00","levelname":"ERROR"}`):                                {errorNumber, errorNumber},
+		formatBody(`{"level":50,"pid":7,"hostname":"a","severity":"INFO"}`):                             {infoNumber, infoNumber},
 		formatBody(`{"name":"api","hostname":"a","pid":7,"level":40,"msg":"slow","v":0}`):               {0, warnNumber},
 		formatBody(`stdout F {"level":50,"time":1,"pid":7,"hostname":"a","msg":"failed"}`):              {0, errorNumber},
 		formatBody(`{"@t":"2027-01-10T08:00:00Z","@m":"failed","@l":"Error","Level":"Debug"}`):          {5, errorNumber},
@@ -96,17 +97,18 @@ func TestKnownBugTheFirstOfTwoLevelKeysCounts(t *testing.T) {
 func TestAnUppercaseWordOfASentenceIsNoLevel(t *testing.T) {
 	const infoNumber, errorNumber, fatalNumber = 9, 17, 21
 	checkSeverityNumbers(t, map[string][2]int64{
-		formatBody("sent SMS alert to customer"):                           {0, 0},
-		formatBody("sent SMS ALERT to customer"):                           {fatalNumber, 0},
-		formatBody("order 123 set to ERROR state"):                         {errorNumber, 0},
-		formatBody("2027-01-10 08:00:00 sent an SMS ALERT to customer"):    {fatalNumber, 0},
-		formatBody("sent SMS ALERT level=info"):                            {fatalNumber, infoNumber},
-		formatBody("billing ERROR no route"):                               {errorNumber, errorNumber},
-		formatBody("Sun Jan 10 08:00:00 host billing ERROR no route"):      {errorNumber, errorNumber},
-		formatBody("Jan 10 08:00:00 host billing[7]: ERROR no route"):      {errorNumber, errorNumber},
-		formatBody("08:00:00 UTC - billing - MainThread - ERROR - failed"): {errorNumber, errorNumber},
-		formatBody("08:00:00 UTC admin shop ERROR:  no such table"):        {errorNumber, errorNumber},
-		formatBody("[pool worker thread] ERROR no route"):                  {errorNumber, errorNumber},
+		formatBody("sent SMS alert to customer"):                              {0, 0},
+		formatBody("sent SMS ALERT to customer"):                              {fatalNumber, 0},
+		formatBody("order 123 set to ERROR state"):                            {errorNumber, 0},
+		formatBody("2027-01-10 08:00:00 UTC MainThread billing ERROR failed"): {errorNumber, errorNumber},
+		formatBody("10 Jan 2027 12:00 billing ERROR no route"):                {errorNumber, errorNumber},
+		formatBody("sent SMS ALERT level=info"):                               {fatalNumber, infoNumber},
+		formatBody("billing ERROR no route"):                                  {errorNumber, errorNumber},
+		formatBody("Sun Jan 10 08:00:00 host billing ERROR no route"):         {errorNumber, errorNumber},
+		formatBody("Jan 10 08:00:00 host billing[7]: ERROR no route"):         {errorNumber, errorNumber},
+		formatBody("08:00:00 UTC - billing - MainThread - ERROR - failed"):    {errorNumber, errorNumber},
+		formatBody("08:00:00 UTC admin shop ERROR:  no such table"):           {errorNumber, errorNumber},
+		formatBody("[pool worker thread] ERROR no route"):                     {errorNumber, errorNumber},
 	})
 }
 
@@ -114,4 +116,5 @@ func TestKnownBugAnUppercaseWordAmongTheFirstOfAMessageIsItsLevel(t *testing.T) 
 	for _, body := range []string{"sent ALERT to customer", "2027-01-10 08:00:00 sent SMS ALERT to customer"} {
 		knownbugtest.ExpectFailure(t, "investigation_level_word_in_message", compareSeverityNumber(formatBody(body), 0))
 	}
+	knownbugtest.ExpectFailure(t, "investigation_level_word_in_message", compareSeverityNumber(formatBody("MainThread billing ERROR failed"), 17))
 }

@@ -12,7 +12,7 @@ const (
 	labelOther        labelRole = iota
 	labelStatus                 // An HTTP status, the name of a gRPC code, or a word such as "failed".
 	labelStatusClass            // The first digit of an HTTP status.
-	labelResponseCode           // An HTTP status, or 0 without a response.
+	labelResponseCode           // An HTTP status, or 0 if the client has left before the response, like 499.
 	labelGRPCCode               // The name or number of a gRPC code.
 	labelError                  // The type of an error, if there was one.
 	labelSuccess                // A boolean.
@@ -119,7 +119,7 @@ func (s *Series) AddLabel(key, value string) (isOutcome bool) {
 		outcome = parseStatusLabel(value + "xx")
 	case labelResponseCode:
 		if outcome = parseStatusLabel(value); value == "0" {
-			outcome = OutcomeFailed
+			outcome = OutcomeRejected
 		}
 	case labelGRPCCode:
 		outcome = GetOutcome(StatusUnset, 0, ParseGRPCCode([]byte(value)))

@@ -1,6 +1,9 @@
 package semconv
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+)
 
 // Level is one of OpenTelemetry's six ranges of severity numbers.
 type Level uint8
@@ -80,12 +83,10 @@ func FindBodyLevel(body []byte, hasRulesOf060 bool) Level {
 			return level
 		}
 	}
-	if hasRulesOf060 {
-		if level := findPinoLevel(body); level != LevelUnknown {
-			return level
-		}
+	if level := findFieldLevel(body, hasRulesOf060); level != LevelUnknown || !hasRulesOf060 {
+		return level
 	}
-	return findFieldLevel(body, hasRulesOf060)
+	return findPinoLevel(body)
 }
 
 // findHeaderLevel returns the first level name in uppercase or in brackets among the words before any quoted text.
@@ -117,33 +118,30 @@ func findHeaderLevel(body []byte, skipsSentences bool) Level {
 	return LevelUnknown
 }
 
-// isInSentence reports whether the word body[start:end] continues more plain words than a header has columns: the name
-// of a logger or, after a time, those of a host and a program. A word before a colon is a label.
+// isInSentence reports whether the word body[start:end] continues several plain words, in a line without a time before it.
+// After a time, a header can have any number of columns. A word before a colon is a label.
 func isInSentence(body []byte, start, end int) bool {
-	const minTimeDigitCount = 6
-	if start < 2 || body[start-1] != ' ' || !isLetter(body[start-2]) || end < len(body) && body[end] == ':' {
+	const minTimeDigitCount = 4
+	if start == 0 || body[start-1] != ' ' || end < len(body) && body[end] == ':' {
 		return false
 	}
-	remainingColumnCount, isPlain := 1, false
+	plainCount, digitCount, isPlain := 0, 0, false
 	for token := range bytes.FieldsSeq(body[:start]) {
-		digitCount := 0
+		if isPlain = skipWord(token, 0) == len(token); isPlain {
+			plainCount++
+		}
 		for _, character := range token {
 			if character-'0' <= 9 {
 				digitCount++
 			}
 		}
-		if isPlain = skipWord(token, 0) == len(token); isPlain {
-			remainingColumnCount--
-		} else if digitCount >= minTimeDigitCount {
-			remainingColumnCount = 2
-		}
 	}
-	return isPlain && remainingColumnCount < 0
+	return isPlain && plainCount > 1 && digitCount < minTimeDigitCount
 }
 
 // findFieldLevel returns the value of the first field with a level key. It ignores the contents of quoted values. With
 // hasRulesOf060, a less nested field with the same key replaces it, because the first can be that of an alert in the
-// record, and the outermost fields of JSON can be LoggerFields.
+// record, and the outermost fields of JSON can be LoggerFields, whose number counts only without a named level.
 func findFieldLevel(body []byte, hasRulesOf060 bool) (level Level) {
 	var loggerFields LoggerFields
 	var levelKey []byte
@@ -166,8 +164,8 @@ func findFieldLevel(body []byte, hasRulesOf060 bool) (level Level) {
 		isKey := end < len(body) && body[end] == separator
 		if isKey && hasRulesOf060 && separator == ':' && depth == objectDepth && IsLoggerField(key[1:len(key)-1]) {
 			value := bytes.TrimLeft(body[end+1:], `" `)
-			if loggerFields.Add(key[1:len(key)-1], value[:skipValue(value)]); loggerFields.GetLevel() != LevelUnknown {
-				return loggerFields.GetLevel()
+			if loggerFields.Add(key[1:len(key)-1], value[:skipValue(value)]); loggerFields.namedLevel != LevelUnknown {
+				return loggerFields.namedLevel
 			}
 		}
 		if isKey && IsLevelKey(key) {
@@ -181,7 +179,7 @@ func findFieldLevel(body []byte, hasRulesOf060 bool) (level Level) {
 		}
 		start = max(end, start+1)
 	}
-	return level
+	return cmp.Or(level, loggerFields.GetLevel())
 }
 
 // IsLevelKey reports whether key is one under which logging libraries write the level.

@@ -8,10 +8,12 @@ Status: limit
 
 **Cause.** A level in uppercase counts anywhere among the first 8 words of a body, because a time, host, thread or logger can precede it.
 
-**Fix.** From decoder version 5, such a word belongs to the message if more plain words precede it than a header has columns: one, or two after a time. The tester's case is `no_anomaly` on real processes.
+**Fix.** From decoder version 5, such a word belongs to the message if two plain words and no time precede it. The tester's case is `no_anomaly` on real processes.
 
 **Limit.** `sent ALERT to customer` has the form of `billing ALERT disk full`, and after a time `sent SMS ALERT` has that of a host, a program and a level. No rule on one line can tell them apart, and ignoring both would hide errors.
 
-**Cost.** A header with more bare columns, such as `host billing ERROR` without a time, no longer gives a level.
+**Failed attempt.** A limit of two plain words after a time lost the levels of real headers, such as `12:00:00 UTC web payments ERROR`, as an independent model tester found.
+
+**Cost.** A header without a time and with two bare columns, such as `host billing ERROR`, no longer gives a level.
 
 **Test.** `TestAnUppercaseWordOfASentenceIsNoLevel`, whose main case was an expected failure. `TestKnownBugAnUppercaseWordAmongTheFirstOfAMessageIsItsLevel` has the rest.

@@ -15,6 +15,7 @@ Both cases have their cause on real processes.
 
 **Open** (`investigation_connections_of_several_databases`). The limit applies to the sum of the series, and one series is only a lower bound. Two databases with half of the connections each still give `no_anomaly`.
 The levels of a gauge, in the detector and in its evidence, are means and extremes of points. A sum by scrape needs a new measure in both, which was not built.
+The servers behind one exporter share their greatest limit. Pairing by the label `server` was not tried: a use without that label would lose its limit.
 
 **Cost.** After `finalize-upgrade`, the rollups of the services with these metrics are rebuilt at their first read.
 

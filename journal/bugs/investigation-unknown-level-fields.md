@@ -9,6 +9,7 @@ Status: fixed
 **Cause.** A level is read only from its name, under one of a few keys.
 
 **Fix.** From decoder version 5, `@l` is a level. A number needs evidence of its library, because 40 is a warning in Pino and an error in Python: the fields `pid` and `hostname`, or the start that Pino gives a line.
+A named level takes precedence. At first it did not, which made Python's `{"level":40,...,"levelname":"ERROR"}` a warning, as an independent model tester found.
 
 **Cost.** Records from before `finalize-upgrade` keep no level. Another program that writes `{"level":50,"msg":` is taken for Pino.
 

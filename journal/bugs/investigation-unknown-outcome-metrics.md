@@ -10,6 +10,7 @@ Beside `up`, the verdict was `no_anomaly`. So it was for `istio_requests_total{r
 **Cause.** Without metadata, the first two are gauges, because their names lack `_total`. The labels of the first and the third have no role. Istio's 0 is no HTTP status, and counts as a success. A service is `inconclusive` only if none of its metrics has a known meaning.
 
 **Fix.** `internal/semconv/products.go` has the instruments and labels of these metrics, by name. A general rule would be wrong: `classification` is also on Linkerd's closed connections, and a `response_code` of 0 is a success elsewhere.
+Istio's 0 is a rejection, like 499: as a failure, it made clients that hang up a failure of the service, as an independent model tester found.
 Before cluster version 6, the rollups follow `DescribeMetricIn050`. Stored rows keep their types.
 
 **Cost.** After `finalize-upgrade`, the rollups of the services with these metrics are rebuilt at their first read. The failures of a proxy name its service, not the backend. Products outside the table remain unknown.
