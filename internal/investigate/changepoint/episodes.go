@@ -51,11 +51,13 @@ func (s *scanner) isPause(series Series, earlier, later Interval, minDuration ti
 	return s.GetDuration(later) >= minDuration && s.test.hasZ(series.Sum(earlier), series.Sum(later), minPauseZ)
 }
 
-// isRecovery is isPause for the cells after the last bad record of earlier. Chance gives such a run the z-score z with the
-// probability exp(-z*z/2), so minRecoveryZ ends one continuing fault in 1,000, as minPauseZ does at a given time.
+// isRecovery is isPause for the cells after earlier. Among counted failures or errors, they are the run after the last
+// one. Chance gives that the z-score z with the probability exp(-z*z/2), so minRunZ ends one continuing fault in 1,000.
 func (s *scanner) isRecovery(earlier, later Interval, minDuration time.Duration) bool {
-	const minRecoveryZ = 3.7
-	return s.GetDuration(later) >= minDuration && s.test.hasZ(s.series.Sum(earlier), s.series.Sum(later), minRecoveryZ)
+	const minRunZ = 3.7
+	countsBadEvents := s.test.IsFailureShare || s.test.Distribution == Poisson && !s.test.IsDecrease
+	return s.isPause(s.series, earlier, later, minDuration) &&
+		(!countsBadEvents || s.test.hasZ(s.series.Sum(earlier), s.series.Sum(later), minRunZ))
 }
 
 // separatesEpisodes is isPause for cells that could have been anywhere in earlier. It pays for that search, because a
