@@ -65,3 +65,15 @@ The held-out families were scored once, one refit before the last, with 15 seeds
 There are 32 fitted weights. Detection has 33 set parameters, so the total misses the target of 60.
 
 [The next step](recorded-misses.md) replaced the thresholds of `attribution` and several of these features.
+
+## The refit of 0.6.0
+
+All tables were collected again at 0cdec1f8, with the commands of [Accuracy](../docs/accuracy.md#changing-the-engine). No weight moved by more than 0.32. **The result was not kept**, so the tables and weights are those of 0.5.0.
+
+| Cases, from `-seed 130001` | Top-1, before and after | Mechanism | Healthy with a cause |
+|---|---|---|---|
+| Held-out suites and `null`, 3 seeds | 83, 83 of 96 | 79, 78 | 3, 3 of 165 |
+| `families` and `triggers`, 4 seeds | 261, 262 of 308 | 248, 249 | |
+| `recorded` and `fleet` | 180, 180 of 195 | 180, 180 | 0, 0 of 52 |
+
+The live replay of the fleet gave 96 of 96 with the new weights. They gain nothing beyond noise, and fail `TestAnalyzeNamesTheTrigger`: an earlier push to the bad hosts fell to a possible trigger, at 48%.

@@ -160,3 +160,29 @@ func TestAnalyzeFollowsAFewFailedCallsAmongPoolTimeouts(t *testing.T) {
 		})
 	}
 }
+
+// From second -240, 40% of the calls to cache-0 fail. From -420, cache-1 is slow. Each of two services calls one of them, or both.
+func TestNumberedDatastoresAreOneClusterOnlyWithACommonCaller(t *testing.T) {
+	t.Parallel()
+	for callsBoth, expectedCauseCount := range map[bool]int{false: 2, true: 1} {
+		data := newTelemetry()
+		for index, service := range []string{"payments", "search"} {
+			for seconds := range data.generateTimes(-900, -1, 4) {
+				instance, cacheIndex := testInstance{service: service}, selectValue(callsBoth, data.IntN(2), index)
+				hasFailed := cacheIndex == 0 && seconds > -240 && data.Float64() < 0.4
+				end := seconds + selectValue(cacheIndex == 1 && seconds > -420, 0.8, 0.01)
+				request := data.addSpan(instance, nil, newHTTPSpan("GET /", semconv.KindServer, selectValue(hasFailed, 500, 200)), seconds, end+0.01)
+				data.addSpan(instance, request, blocktest.Row{
+					"name": "GET", "kind": semconv.KindClient, "status": selectValue(hasFailed, 2, 0), "attr.db.system": "redis",
+					"attr.server.address": fmt.Sprint("cache-", cacheIndex),
+				}, seconds+0.005, end)
+				data.addSpan(instance, request, blocktest.Row{ // It refutes a fault of all calls.
+					"name": "SELECT", "kind": semconv.KindClient, "attr.db.system": "mysql", "attr.server.address": service + "-db",
+				}, seconds+0.001, seconds+0.004)
+			}
+		}
+		if result := data.analyze(t, Request{}); len(result.Causes) != expectedCauseCount {
+			t.Errorf("calls_both=%t: summary=%q, expected cause_count=%d", callsBoth, result.Summary, expectedCauseCount)
+		}
+	}
+}

@@ -234,3 +234,21 @@ func TestKnownBugConnectionsOfSeveralDatabasesAreNoSymptom(t *testing.T) {
 	result := analyzeConnections(t, "pg_stat_activity_count", "active", "pg_settings_max_connections", 25, 25)
 	knownbugtest.ExpectFailure(t, "investigation_connections_of_several_databases", compareFirstCause(result, "payments resource"))
 }
+
+// After a steady hour at 200 ms, every request takes 1.7 times as long.
+func TestKnownBugAModerateLatencyStepFadesAsItLasts(t *testing.T) {
+	t.Parallel()
+	compareStep := func(faultSeconds float64) error {
+		data := newTelemetry()
+		for seconds := range data.generateTimes(-3600-faultSeconds, -1, 5) {
+			hop := data.drawHop("payments", 1, 0)
+			hop.ownMillis = selectValue(seconds < -faultSeconds, 200.0, 340)
+			data.addRequest(seconds, hop)
+		}
+		return compareCauses(data.analyze(t, Request{Service: "payments"}), paymentsCause)
+	}
+	if err := compareStep(300); err != nil {
+		t.Error(err)
+	}
+	knownbugtest.ExpectFailure(t, "investigation_lasting_latency_step", compareStep(1200))
+}

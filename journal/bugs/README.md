@@ -16,6 +16,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The deletion of idle queues is a cause](investigation-changed-set-of-queues.md)
 - [A drained host is blamed if the others drop spans](investigation-drain-beside-dropped-spans.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
+- [A moderate step of the latency fades as it lasts](investigation-lasting-latency-step.md)
 - [Micrometer's memory pools share one limit](investigation-memory-pools-share-a-limit.md)
 - [A costlier customer and some declines are missed](investigation-misses-customers-and-declines.md)
 - [One stuck queue is missed beside many or bursty ones](investigation-one-of-several-queues.md)
@@ -406,6 +407,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A gauge that is named as a rate overrode a counter and spans](investigation-named-rate-overrides-counter.md)
 - [A release that added a route was blamed for the lower demand of another](investigation-new-route-blames-release.md)
 - [`no_anomaly` while every request failed](investigation-no-anomaly-is-the-default.md)
+- [Unrelated datastores with numbered names were one cause](investigation-numbered-datastores.md)
 - [A backlog was its own baseline, and a late consumer was unavailable](investigation-old-backlog.md)
 - [One restart, 42 minutes ago, was a cause](investigation-old-single-restart.md)
 - [One of many hosts that fail alike is named as the dependency](investigation-one-of-many-url-hosts.md)

@@ -20,7 +20,7 @@ func MergeComponents(scope *localize.Scope, incidents []*Incident) (merged []*In
 		owner := incident
 		if index := slices.IndexFunc(incidents, func(i *Incident) bool { return i.hasSign(scope, incident) }); index >= 0 {
 			owner = incidents[index]
-		} else if index := slices.IndexFunc(merged, incident.isOfSameCluster); index >= 0 {
+		} else if index := slices.IndexFunc(merged, func(i *Incident) bool { return incident.isOfSameCluster(scope, i) }); index >= 0 {
 			owner = merged[index]
 			owner.Mechanisms[0].Signs.Members = append(owner.Mechanisms[0].Signs.Members, incident.Mechanisms[0].Service)
 		}
@@ -59,11 +59,12 @@ func (i *Incident) hasSign(scope *localize.Scope, other *Incident) bool {
 		!isIsolated(scope, i.Service) && localize.Coincide(i.GetSymptom(), other.GetSymptom())
 }
 
-// isOfSameCluster reports whether i and other blame two members of one cluster, such as two brokers.
-func (i *Incident) isOfSameCluster(other *Incident) bool {
+// isOfSameCluster reports whether i and other blame two members of one cluster, such as two brokers. Those have a
+// caller in common.
+func (i *Incident) isOfSameCluster(scope *localize.Scope, other *Incident) bool {
 	own, first := i.Mechanisms[0], other.Mechanisms[0]
 	return i != other && own.Kind == attribution.KindDependency && first.Kind == own.Kind && first.Signs != nil &&
-		first.Signs.IsInClusterOf(own.Service) && localize.Coincide(i.GetSymptom(), other.GetSymptom())
+		first.Signs.IsInClusterOf(own.Service) && localize.Coincide(i.GetSymptom(), other.GetSymptom()) && i.canShareRequests(scope, other)
 }
 
 // ListSimultaneousIncidents returns the first of incidents and those that coincide with it, if at least three do, and
