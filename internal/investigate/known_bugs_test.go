@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"testing"
@@ -251,4 +252,30 @@ func TestKnownBugAModerateLatencyStepFadesAsItLasts(t *testing.T) {
 		t.Error(err)
 	}
 	knownbugtest.ExpectFailure(t, "investigation_lasting_latency_step", compareStep(1200))
+}
+
+// From second -400, 3 pods on new nodes replace the old ones, and each uses all of its 0.5 cores.
+func TestKnownBugSomeNodesAreBlamedIfAllNewPodsExhaustTheirCPU(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for _, interval := range []float64{10, 20, 40} {
+		data := newTelemetry()
+		for pod := range 6 {
+			start, end, cores := -3600.0, -400+interval*float64(pod%3), 0.25
+			if pod >= 3 {
+				start, end, cores = end-15, 0, 0.493
+			}
+			node, podName := testInstance{service: "payments", index: pod}, fmt.Sprint("payments-pod-", pod)
+			for seconds := start + float64(11*pod%30); seconds < end; seconds += 30 {
+				data.addRow(model.Metrics, node, seconds, blocktest.Row{
+					"name": "container_cpu_usage_seconds_total", "attr.pod": podName, "remote_write": true, "value": cores * (seconds - start),
+				})
+				data.addRow(model.Metrics, node, seconds, blocktest.Row{
+					"name": "kube_pod_container_resource_limits", "attr.pod": podName, "attr.resource": "cpu", "value": 0.5,
+				})
+			}
+		}
+		violation = cmp.Or(violation, compareCauses(data.analyzeAt(t, 0, Request{}), "payments resource map[]"))
+	}
+	knownbugtest.ExpectFailure(t, "investigation_cpu_of_new_pods", violation)
 }

@@ -14,6 +14,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An instant query omits a lone sample that a range query shows](instant-query-omits-lone-sample.md)
 - [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
 - [The deletion of idle queues is a cause](investigation-changed-set-of-queues.md)
+- [Some nodes are blamed if all new pods exhaust their CPU](investigation-cpu-of-new-pods.md)
 - [A drained host is blamed if the others drop spans](investigation-drain-beside-dropped-spans.md)
 - [Causes and doubts in large healthy fleets](investigation-drift-in-large-fleet.md)
 - [A moderate step of the latency fades as it lasts](investigation-lasting-latency-step.md)
