@@ -93,3 +93,20 @@ func TestRepeatIsCompleteOnceTheKeptLabelIsErased(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "repeat_stays_incomplete_after_cleanup", violation)
 }
+
+func TestErasureOfAnAttributeLacksTheMatchesOfACanceledOne(t *testing.T) {
+	f := newFixture(t)
+	part := f.addMergedPart()
+	f.beginErasure()
+	f.updateErasure(ErasureCommand{Mask: &MaskCommand{
+		Input: part.ID, Output: f.reservePart(1, model.Hot), SealedValues: []SealedValue{{Kind: redact.KindMatch}},
+	}})
+	f.updateErasure(ErasureCommand{Cancels: true})
+	second := Erasure{ID: testErasureID + 1, Selector: f.getErasure().Selector, AttributeHashes: []uint64{1}}
+	f.mustApply(Command{Erasure: &ErasureCommand{Begin: &second}})
+	var violation error
+	if second, _ = f.state.GetErasure(second.ID); !second.LacksEarlierValues {
+		violation = errors.New("the erasure does not know that values of its attribute can be masked")
+	}
+	knownbugtest.ExpectFailure(t, "canceled_match_hides_attribute", violation)
+}

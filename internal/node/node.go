@@ -97,6 +97,7 @@ func (n *node) runTasks(ctx context.Context, servers servers) error {
 		err := n.control.Run(backgroundContext, n.host)
 		if errors.Is(err, control.ErrRemoved) {
 			n.drainRequests(backgroundContext, servers)
+			servers.close() // The flush advances the catalog, so a request that waits for that would be answered after it.
 			n.flushAudit(backgroundContext, lastAuditFlushTimeout)
 		}
 		return err

@@ -58,6 +58,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A retry was stored twice after the agent's source changed](agent-retry-across-source-change.md)
 - [A shard with a quorum refused writes for lack of its batch index](batch-index-blocks-writes.md)
 - [Log bodies that a merge of 0.2.0 replaced (open)](bodies-replaced-by-0-2-0.md)
+- [After a canceled erasure of an attribute, one by value kept the value in alerts](canceled-attribute-hides-match.md)
 - [`--cards` misses a number that other digits adjoin](card-inside-longer-number-is-stored.md)
 - [Open: an anonymous closure does not end a stream that 0.3.0 let declare watermarks](closure-without-watermark-misses-upgraded-stream.md)
 - [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
@@ -175,7 +176,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A burst at a leader's restart was not limited](burst-at-restart-is-not-limited.md)
 - [The busiest of several hosts that fail alike was named as the dependency](busiest-of-failing-hosts-is-named.md)
 - [A repeated listing could fail after its part was archived](cached-first-rows-lack-archived-entry.md)
-- [After a canceled erasure of an attribute, one by value kept the value in alerts](canceled-attribute-hides-match.md)
 - [A card across a line break of base64 was stored](card-across-line-break-of-base64.md)
 - [The card rule masked times, addresses and trace IDs](card-rule-masks-timestamps.md)
 - [The card rule missed spellings and lengths](card-rule-misses-spellings.md)

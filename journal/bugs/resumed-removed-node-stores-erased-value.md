@@ -10,6 +10,9 @@ Status: fixed
 
 **Fix.** A removed node fetches the catalog up to the leader's index before each batch of records. The timeout of the batch starts before that, so a pause after the check ends it.
 
+That fetch also let a request finish that had waited for the catalog past the drain, so it was answered after the last batch, and had no record. Another tester saw that in 4 of 24 runs.
+The node now closes its connections first. No Go test forces that race.
+
 **Cost.** A removed node that no longer reaches the catalog exits without storing its spool.
 
 **Test.** `TestRemovedNodeConfirmsNoStateThatLacksAnErasure`, which failed without the fix.

@@ -15,4 +15,4 @@ A key that outlasts its erasure would let a guess be tested against the mask. A 
 
 **Cost.** A repeat waits in `masking_rows` while the first is stuck there. Erasures from before `finalize-upgrade` are not ordered.
 
-**Test.** `TestOnlyTheLaterOfTwoEqualErasuresWaitsForAScan` and `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies`. `TestTwoErasuresGiveALabelOneMask` is an expected failure.
+**Test.** `TestOnlyTheLaterOfTwoEqualErasuresWaitsForAScan`, which failed without the change, and `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies`. `TestTwoErasuresGiveALabelOneMask` is an expected failure.
