@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,6 +135,47 @@ func TestCatchUpKeepsInhibitions(t *testing.T) {
 			t.Errorf("%s: alertmanager=%+v, expected has_paged=%v", name, alertmanager, testCase.expectsPage)
 		}
 	}
+}
+
+// newCatchUpDelivery returns a Delivery whose destinations have all transitions through 5 s. sendEpisodes calls Send
+// count times, from 90 s on, and at the returned delays.
+func newCatchUpDelivery(t *testing.T) (sendEpisodes func(count int, stateMillis int64, episodes ...Notification), _ *destination) {
+	delivery, _, alertmanager := newTestDelivery()
+	now := convertMillis(90_000)
+	delivery.delivered, delivery.getTime, delivery.canReplay = deliveryTimes{5000, 5000}, func() time.Time { return now }, true
+	return func(count int, stateMillis int64, episodes ...Notification) {
+		for range count {
+			now = now.Add(delivery.Send(t.Context(), episodes, convertMillis(stateMillis)))
+		}
+	}, alertmanager
+}
+
+func isTargetUninhibited(call string) bool {
+	return strings.Contains(call, "target+") && !strings.Contains(call, "source+")
+}
+
+// The source ends within the group_wait of the target, but the first post precedes the evaluation of that end.
+func TestTargetWaitsForTheEvaluationOfTheEndOfItsSource(t *testing.T) {
+	sendEpisodes, alertmanager := newCatchUpDelivery(t)
+	sendEpisodes(1, 10_000, newEpisode("source", 1000, 0), newEpisode("target", 10_000, 0))
+	sendEpisodes(20, 90_000, newEpisode("source", 1000, 30_000), newEpisode("target", 10_000, 80_000))
+	index := slices.IndexFunc(alertmanager.calls, func(call string) bool { return strings.Contains(call, "target+") })
+	if index < 0 || !isTargetUninhibited(alertmanager.calls[index]) {
+		t.Errorf("calls=%v, expected the first firing of the target without its source", alertmanager.calls)
+	}
+}
+
+// A second flush can meet the target while its resolution is deferred beyond its group_wait.
+func TestKnownBugSourceResolvesBeforeADeferredTarget(t *testing.T) {
+	sendEpisodes, alertmanager := newCatchUpDelivery(t)
+	target := newEpisode("target", 2000, 65_000)
+	target.resolutionDueAt = 125_000
+	sendEpisodes(1, 90_000, newEpisode("source", 1000, 75_000), target)
+	var violation error
+	if slices.ContainsFunc(alertmanager.calls, isTargetUninhibited) {
+		violation = fmt.Errorf("calls=%v have the target without the source that outlasts it", alertmanager.calls)
+	}
+	knownbugtest.ExpectFailure(t, "catch_up_pages_inhibited_alert", violation)
 }
 
 func TestReplayedAlertMeetsOnlyThoseThatEncloseIt(t *testing.T) {

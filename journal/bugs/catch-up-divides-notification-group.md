@@ -12,6 +12,7 @@ Before it too, an alert of 10 s could take the first notification, so that a fir
 **Fix.** Partial. Consecutive episodes of one rule are one post. They can then inhibit each other, as with a template for the severity.
 
 **Still open.** Episodes of different rules are separate posts, which is what keeps their inhibitions. One post for all is the earlier behaviour, which lost pages to inhibitions.
+In 1 of 18 groups, one alert of a single post still missed the notification, probably because Alertmanager flushes while it inserts them.
 
 **Cost.** None.
 
