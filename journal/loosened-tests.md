@@ -177,3 +177,13 @@ Another independent model reviewer read the changes of tests and documents after
 | `TestRepeatOfACanceledErasureReportsTheMatchesThatAlertsKeep` | It relied on the pin of an asynchronous investigation. | It creates a snapshot. |
 | `TestExpiryChangesNoAlertOnAPresence` | After a delay of 7 s, the sender could stop before an evaluation had read a recent sample. | It waits for such an evaluation. |
 | P3, P163, P165 | `compare` gets 410 under a snapshot of 0.5.0. Without the catalog, senders' tokens get 503, and a node that stops loses the text of audit records. | The upgrade steps state all three. |
+
+### Tests of erasures and the audit
+
+These reasons are from the developer, a model, who changed the tests.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestUnregisteredNodeConfirmsItsRulesOnlyAfterItsRemoval` | Its last check is retried for a minute. | The check was local, and now [asks the catalog's leader](bugs/resumed-removed-node-stores-erased-value.md), so an election can fail one call. The refusal before the removal is still asserted once. |
+| `TestCancelUpdatesARepeatThatHasEnded`, an expected failure | Deleted | It forced the repeat to its end with raw commands, which the coordinator [no longer sends](bugs/repeat-ends-before-cancel.md) while the first runs. `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies` shows that wait on real processes, and `TestCancelUpdatesTheRunningErasuresOfItsRows` a cancel during it. |
+| `TestErasureWithOmittedMatchesExaminesRuleStates` | Its erasure has a digest of its rules. | That now marks one from after the finalization. The assertions are unchanged. |

@@ -110,3 +110,14 @@ func TestErasureOfAnAttributeLacksTheMatchesOfACanceledOne(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "canceled_match_hides_attribute", violation)
 }
+
+func TestRepeatNamesAnIncompleteErasureFromBeforeFinalization(t *testing.T) {
+	rows := Selector{Tenant: testTenant, Times: model.AllTime}
+	var state contents
+	state.Erasures = []Erasure{{ID: 1, Phase: ErasureComplete, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1, HasOmittedValues: true}}}
+	var violation error
+	if state.findIncompletePredecessor(&Erasure{ID: 2, RuleDigest: 1, Selector: rows}) == 0 {
+		violation = errors.New("the repeat is complete, because the first has no digest of its rules")
+	}
+	knownbugtest.ExpectFailure(t, "repeat_after_finalization_is_complete", violation)
+}

@@ -94,6 +94,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Small cases of the read APIs](read-api-small-cases.md)
 - [A span in two different batches counts twice (open)](rebatched-span-counts-twice.md)
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
+- [The repeat of an erasure from before `finalize-upgrade` is complete with copies left](repeat-after-finalization-is-complete.md)
 - [The repeat of an incomplete erasure was complete](repeat-of-incomplete-erasure-is-complete.md)
 - [A resend doubled the surviving lines of a batch that a merge had divided](resend-doubles-divided-batch.md)
 - [The resend of a lost batch is a duplicate of an equal batch](resend-matches-equal-batch.md)
