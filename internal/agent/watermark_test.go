@@ -86,7 +86,11 @@ func TestRestartHoldsTheWatermarkUntilGRPCClientsHaveReconnected(t *testing.T) {
 			time.Sleep(time.Hour)
 			first.observeRunning()
 			time.Sleep(downtime)
-			startRun().observeRunning() // It ends before any client has reconnected.
+			shortRun := startRun() // It ends before any gRPC client has reconnected.
+			shortRun.observeRunning()
+			if err := shortRun.append(batchHeader{}, []byte("from an HTTP client"), nil); err != nil {
+				t.Fatal(err)
+			}
 			second, restartTime := startRun(), time.Now()
 			second.holdWatermark() // A refusal must not shorten the hold.
 			for second.tracker.advanceWatermark() == 0 {

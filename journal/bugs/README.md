@@ -10,6 +10,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An alert that outlasted its inhibition does not page in a catch-up](catch-up-loses-page-after-inhibition.md)
 - [An alert that was always inhibited pages in a catch-up](catch-up-pages-inhibited-alert.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
+- [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [An instant query omits a lone sample that a range query shows](instant-query-omits-lone-sample.md)
 - [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
@@ -275,7 +276,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An empty value lost the rest of its line](empty-value-deletes-rest-of-line.md)
 - [An end of an instance hid its undelivered records](end-hides-backlog.md)
 - [An episode had the wrong start, or was split](episode-omits-start-of-late-alert.md)
-- [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [An equal row of another batch stood for a lost row](equal-row-stands-for-lost-row.md)
 - [A limited erasure masked arriving records outside its scope](erasure-masks-records-outside-its-scope.md)
 - [An erasure masked unrelated incidents and numbers](erasure-masks-unrelated-incident.md)

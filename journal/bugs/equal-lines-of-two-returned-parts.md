@@ -1,6 +1,6 @@
 # One resent row removed its equal from each of two returned parts
 
-Status: fixed
+Status: open
 
 **Found by** independent model testers (`equal_lines_in_two_lost_parts`, `return_beside_equal_lines`), in the fix of [the return of an accepted loss](accepted-loss-returns-after-resend.md).
 
@@ -18,10 +18,12 @@ If the object is lost, the other part stays omitted, and returns whole once the 
 
 **Rejected.** Keeping the equal rows while another absent part overlaps them doubles them if both batches are resent. Omitting the second part after each change of the planner would mostly hit parts without equal lines.
 
-**Remaining.** A [restore](restore-forgets-order-of-resends.md) drops the hashes.
+**Remaining.** A [restore](restore-forgets-order-of-resends.md) drops the hashes. If a rule had masked the resent row, and an erasure masks it again between two returns, no row has its hash, and it is used twice
+(`erased_masked_resend_is_used_twice`). The hashes of the removed rows had that case right, but lost different lines under one masked resend, which needs no erasure. Keeping both kinds was not built.
 
 **Cost.** A field of the checkpoint and three of `Absence`, in cluster version 6. The object has 8 bytes for each used row, which a comparison holds outside the memory budget.
 Like a batch index, it keeps hashes of rows that are erased later.
 
 **Test.** `TestResentRowReplacesARowOfOnlyOnePart`, its form `AcrossARestart`, `TestMaskedResendReplacesARowOfOnlyOnePart`, `TestResentRowThatIsMaskedBetweenTwoReturnsIsUsedOnce` and `TestEqualRowsOfAnotherTenantUseUpNoResend` failed without their fixes.
 `TestLostResendIsRemovedLikeItsLostOriginal` is the opposite. `TestPartStaysOmittedWithoutTheHashesOfAnEarlierReturn` has the lost object.
+`TestMaskedResendThatIsMaskedAgainBetweenTwoReturnsIsUsedOnce` is expected to fail.

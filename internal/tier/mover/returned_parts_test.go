@@ -317,6 +317,29 @@ func TestResentRowThatIsMaskedBetweenTwoReturnsIsUsedOnce(t *testing.T) {
 	}
 }
 
+func TestMaskedResendThatIsMaskedAgainBetweenTwoReturnsIsUsedOnce(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	buildLine := func(text string) *block.Block {
+		return blocktest.Build("a", model.Logs, blocktest.Row{"time": s.lineTime, "service": "a", "attr.line": text})
+	}
+	storeLine := func(text string) *catalog.Part {
+		s.flush(0, buildLine(text))
+		s.compact()
+		return s.preventMerge(s.listLiveParts()[len(s.listLiveParts())-1])
+	}
+	first, second := storeLine("a b"), storeLine("a b")
+	restoreFirst, restoreSecond := s.loseObject(first), s.loseObject(second)
+	waittest.WaitForSuccess(t, waitTimeout, func() error { return s.searchLines("a") })
+	resent := storeLine(redact.Mask + " b")
+	restoreFirst()
+	s.waitForAbsentCount(1)
+	s.flush(0, buildLine(redact.Mask+" "+redact.Mask))
+	requireSuccess(t, s.CommitRewrite(t.Context(), []model.PartID{resent.ID}, nil))
+	restoreSecond()
+	s.waitForAbsentCount(0)
+	knownbugtest.ExpectFailure(t, "erased_masked_resend_is_used_twice", s.checkRowCount(2))
+}
+
 func TestRestoredPartKeepsALineThatEqualsOneFromBeforeItsLoss(t *testing.T) {
 	s := newLossScenario(t, Options{})
 	command := catalog.ImportCommand{SourceCluster: 2}
