@@ -187,3 +187,20 @@ These reasons are from the developer, a model, who changed the tests.
 | `TestUnregisteredNodeConfirmsItsRulesOnlyAfterItsRemoval` | Its last check is retried for a minute. | The check was local, and now [asks the catalog's leader](bugs/resumed-removed-node-stores-erased-value.md), so an election can fail one call. The refusal before the removal is still asserted once. |
 | `TestCancelUpdatesARepeatThatHasEnded`, an expected failure | Deleted | It forced the repeat to its end with raw commands, which the coordinator [no longer sends](bugs/repeat-ends-before-cancel.md) while the first runs. `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies` shows that wait on real processes, and `TestCancelUpdatesTheRunningErasuresOfItsRows` a cancel during it. |
 | `TestErasureWithOmittedMatchesExaminesRuleStates` | Its erasure has a digest of its rules. | That now marks one from after the finalization. The assertions are unchanged. |
+
+### Fourth review
+
+Another independent model reviewer read the changes of existing tests from 120960d8 through 738aeff5, and those of the mover and of inhibitions from c63d9e17. It ran none of them.
+`test/fault` is unchanged.
+
+| Test | Finding | Action |
+|---|---|---|
+| `internal/tier/mover` | **Longer timeouts**: 30 s instead of 1.5 s for a peer, 60 s instead of 1.8 s for a compaction without progress, 60 s instead of 2 s for the verification at a start, and 6 s instead of 1 s for a stalled disk. Shorter stalls now pass. | Accepted: they are settings that load had reached, and the faults and assertions are unchanged. |
+| `TestReplayedAlertMeetsOnlyThoseThatEncloseIt` | **Weaker** for its odd seeds, whose alerts now share rules and may inhibit each other within one. 50 even seeds keep the strict check. | The known issue `catch_up_loses_page_after_inhibition` states it. It has no expected failure of its own. |
+| `TestErasureAwaitsAnotherOnlyForItsOwnValues` | **Two inputs were replaced**: an erasure by value now meets one by attribute, instead of one by pattern. | None yet. |
+| `TestLevelsOfPinoBunyanAndSerilog` | **A case was dropped**: `"level":30` before `"severity":"critical"` gave info, and is now fatal again, as in 0.5.0. | The known issue `investigation_two_level_fields` states it. |
+| `TestAnUppercaseWordOfASentenceIsNoLevel` | A sentence after a time was dropped with its undone fix. | None: an expected failure has a similar one. |
+| `cold_state_test.go`, `TestGroupKeepsItsCreationTimeThroughEdits` | Recreated groups, and a check of the key, were dropped with their undone fix. | None: the first is an expected failure. |
+| `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies` | Its repeat has fewer rules. | None: a third erasure has the same rules. |
+
+The other changes add cases, or turn expected failures into assertions.

@@ -16,6 +16,8 @@ because their count is not the one that the file lists. Erasures wait until that
 **Rejected.** Ignoring that failure would let an erasure be `complete` beside expired objects with its values. Deleting them all would lose the rows of a file that returns.
 The footer of each object shows whether a lost file can list it. That was not built.
 
+**Lead**, read or seen once, not reproduced: an expired manifest file that is corrupt instead of missing may block erasures.
+
 **Cost.** None.
 
 **Test.** `TestExpiredManifestLeavesTheGarbageOnceItsLossIsAccepted` failed without the fix. `TestDamagedManifestDoesNotStopTheExpiryOfOthers` is its opposite. `TestSweepEndsBesideTheAcceptedLossOfAManifestFile` is expected to fail.

@@ -10,4 +10,6 @@ Status: open
 
 **Attempts.** None was run. Posting nothing without the catalog would withhold pages while there is no quorum, and so no next owner. A fix must load the stored progress after a pause, within a timeout.
 
+**Cost.** None: no fix was made.
+
 **Test.** `TestKnownBugPausedOwnerRepeatsItsReplay`, an expected failure.

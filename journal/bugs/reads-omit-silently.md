@@ -14,6 +14,8 @@ later. An export as OTLP rounds fractional histogram counts.
 **Notices.** The remaining omissions are stated, which does not fix them. From cluster version 6, a trace without its root has a warning with the start of the search, and so has `dependencies` if it misses a parent.
 `query_exemplars` has an info if the snapshot can have later points than it reads. An exemplar that is over 5 minutes later than its own point, which takes a wrong clock, and the rounding have none.
 
+**Lead**, read or seen once, not reproduced: a Jaeger trace with two roots omits its old spans without a warning.
+
 **Open.** Both attempts found the omitted data, and were undone. They ran on three real nodes with 57 days of cold data.
 
 - `jaeger_omits_earlier_spans`. The attempt searched all earlier times for a trace without its root, and for the missing parents of `dependencies`. But a missing parent is also a root that is still running, was not sampled or

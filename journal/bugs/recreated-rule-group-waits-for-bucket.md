@@ -11,4 +11,6 @@ Status: open
 **Failed attempt.** The key included the group's creation time, and the groups started. But the deleted group then had a delivery of its own, whose late resolution replaced the new group's firing in Alertmanager
 for a minute. A restart of Alertmanager or of a node was enough, in any configuration, so it was undone. Ignoring unreadable records instead can drop the resolutions of the deleted group.
 
+**Cost.** None: the attempt was undone.
+
 **Test.** `TestKnownBugRecreatedGroupWaitsForTheBucket`, an expected failure.

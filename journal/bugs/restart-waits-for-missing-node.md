@@ -29,4 +29,6 @@ X, a1 and a2 acknowledge a batch and fail. B starts, and X starts from D. C conf
 This holds while witnesses keep suspensions in memory. One that saved each release before its response could confirm after a restart of its process, which the stamp in `/dev/shm` shows.
 After a reboot its disk could lack the release, so two old disks would lose the batch even beside a running witness. That is a new record in the log of each node, and was not built.
 
+**Cost.** None: the attempt was not kept. The wait itself gives up availability to prevent that loss.
+
 **Tests.** `TestMajorityThatRestartsTogetherNeedsNoOperator` and `TestWitnessRestartDuringARebootBesideTwoSilentVotersNeedsNoOperator`, both expected to fail.

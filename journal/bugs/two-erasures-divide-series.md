@@ -13,6 +13,8 @@ At first any shared row made it wait, and an independent model tester found that
 It fails for a repeat after a cancel during the scan, whose key is deleted, and for concurrent erasures that select one label with different rules or a wider scope. Ordering all erasures would hold each behind any that is stuck.
 A key that outlasts its erasure would let a guess be tested against the mask. A redaction rule for the label avoids both, because erasures then use its mask.
 
+**Lead**, read or seen once, not reproduced: a retry with a relative `--end` has a wider scope, so it does not wait, and may divide a series.
+
 **Cost.** A repeat waits in `masking_rows` while the first is stuck there. Erasures from before `finalize-upgrade` are not ordered.
 
 **Test.** `TestOnlyTheLaterOfTwoEqualErasuresWaitsForAScan`, which failed without the change, and `TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies`. `TestTwoErasuresGiveALabelOneMask` is an expected failure.
