@@ -39,17 +39,21 @@ func TestErasureAwaitsAnotherOnlyForItsOwnValues(t *testing.T) {
 					SealedRules: sealRules([]redact.Rule{rule}, record.Key), SealedValues: sealValues(values, nil, record.Key),
 				}
 			}
-			other := createErasure(1, redact.Rule{Pattern: `\S+@\S+`}, redact.AttributeValue{Kind: redact.KindMatch, Text: address})
-			if testCase.rule.Value != "" { // It can also have collected the address by its key.
-				other = createErasure(1, redact.Rule{Attribute: "email"}, redact.AttributeValue{Text: address})
+			others := []*catalog.Erasure{
+				createErasure(1, redact.Rule{Pattern: `\S+@\S+`}, redact.AttributeValue{Kind: redact.KindMatch, Text: address}),
 			}
-			other.HasOmittedMatches = testCase.hasOmittedMatches
-			erasure := createErasure(2, testCase.rule)
+			if testCase.rule.Value != "" { // It can also have collected the address by its key.
+				others = append(others, createErasure(2, redact.Rule{Attribute: "email"}, redact.AttributeValue{Text: address}))
+			}
+			erasure := createErasure(3, testCase.rule)
 			if testCase.isUnlimited {
 				erasure.Selector.Services = nil
 			}
-			if actual, err := service.canShareValues(t.Context(), erasure, other); actual != testCase.expected || err != nil {
-				t.Errorf("is_awaited=%t and error=%v, expected %t", actual, err, testCase.expected)
+			for _, other := range others {
+				other.HasOmittedMatches = testCase.hasOmittedMatches
+				if actual, err := service.canShareValues(t.Context(), erasure, other); actual != testCase.expected || err != nil {
+					t.Errorf("other_id=%d: is_awaited=%t and error=%v, expected %t", other.ID, actual, err, testCase.expected)
+				}
 			}
 		})
 	}
