@@ -94,6 +94,16 @@ func TestKnownBugTheFirstOfTwoLevelKeysCounts(t *testing.T) {
 	}
 }
 
+func TestKnownBugANestedLevelOverridesThatOfPino(t *testing.T) {
+	const infoNumber, errorNumber = 9, 17
+	for body, expected := range map[string]int64{
+		`{"level":30,"time":1,"pid":1,"hostname":"h","alert":{"severity":"critical"}}`: infoNumber,
+		`{"level":50,"time":1,"pid":1,"hostname":"h","config":{"logLevel":"info"}}`:    errorNumber,
+	} {
+		knownbugtest.ExpectFailure(t, "nested_level_overrides_pino", compareSeverityNumber(formatBody(body), expected))
+	}
+}
+
 func TestAnUppercaseWordOfASentenceIsNoLevel(t *testing.T) {
 	const infoNumber, errorNumber, fatalNumber = 9, 17, 21
 	checkSeverityNumbers(t, map[string][2]int64{

@@ -13,7 +13,7 @@ At first any shared row made it wait, and an independent model tester found that
 It fails for a repeat after a cancel during the scan, whose key is deleted, and for concurrent erasures that select one label with different rules or a wider scope. Ordering all erasures would hold each behind any that is stuck.
 A key that outlasts its erasure would let a guess be tested against the mask. A redaction rule for the label avoids both, because erasures then use its mask.
 
-**Lead**, read or seen once, not reproduced: a retry with a relative `--end` has a wider scope, so it does not wait, and may divide a series.
+An independent model tester retried a request to the API with a relative `end`. That has a wider scope, so it does not wait, and it divided a series in 5 of 6 runs. The command line resolves the time once, and kept one mask.
 
 **Cost.** A repeat waits in `masking_rows` while the first is stuck there. Erasures from before `finalize-upgrade` are not ordered.
 
