@@ -36,7 +36,7 @@ P97, P99, P146, P147, P151, P165 and P167 were amended. A reviewer calls these n
 7. Healthy fleets [cost more](#cost) than in 0.5.0. So do instant queries of redundant Prometheus servers: 9 to 16 s for 60,000 series, against 2 to 4 s, in one run each.
 
 These have no attempt in code: the lost page above, `deferred_resolution_repeats_pages`, `canceled_erasure_makes_others_incomplete`, `many_matches_are_incomplete_before_finalization`,
-`pending_recorded_series_is_absent`,
+`pending_recorded_series_is_absent`, `masked_host_matches_any_gateway_host`,
 that audit, `repeat_ends_before_cancel`, the `investigation_` bugs `unknown_*`, `level_word_in_message` and `change_of_host_without_spans`.
 
 ## Independent testing

@@ -32,6 +32,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A lost manifest file that had expired blocked every erasure](lost-expired-manifest-blocks-erasures.md)
+- [A masked row is taken for that of any host of a gateway](masked-host-matches-any-gateway-host.md)
 - [A nested level overrides the numeric level of Pino](nested-level-overrides-pino.md)
 - [A new pod on a host without watermarks adds rows to a complete window](new-pod-without-watermarks-enters-complete-window.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)

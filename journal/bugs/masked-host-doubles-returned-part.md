@@ -12,7 +12,7 @@ Status: fixed
 A later row is then compared with the rows of the named source at its time, or else with those of the shared one. The search of a resend is as before.
 Preferring the row's own source let a tester's masked resend remove the line of another host behind a gateway.
 
-**Lead**, read or seen once, not reproduced: a masked resend through a gateway can still remove the equal line of another host.
+**Still open.** A masked row can [match any host of a gateway](masked-host-matches-any-gateway-host.md).
 
 **Failed attempts.**
 

@@ -480,6 +480,13 @@ func TestResendWithAMaskReplacesNoLineOfAGatewayOfItsService(t *testing.T) {
 	s.verifyRows(s.nodes[0], s.state.GetNewestEpoch(), expected)
 }
 
+func TestLineOfAMaskedHostReplacesNoLineOfAnotherHostOfAGateway(t *testing.T) {
+	s := newLossScenario(t, Options{})
+	s.returnAfterResend(s.buildAttempts(attempt{"g", model.SharedSourcePrefix + "0", false}),
+		func() *block.Block { return s.buildAttempts(attempt{"h", "", true}) })
+	knownbugtest.ExpectFailure(t, "masked_host_matches_any_gateway_host", s.checkRowCount(2))
+}
+
 func TestPartReturnsWithoutResentRowsWhoseSourceARuleHasChanged(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		lost, resent  attempt
