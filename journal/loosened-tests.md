@@ -196,7 +196,7 @@ Another independent model reviewer read the changes of existing tests from 12096
 | Test | Finding | Action |
 |---|---|---|
 | `internal/tier/mover` | **Longer timeouts**: 30 s instead of 1.5 s for a peer, 60 s instead of 1.8 s for a compaction without progress, 60 s instead of 2 s for the verification at a start, and 6 s instead of 1 s for a stalled disk. Shorter stalls now pass. | Accepted: they are settings that load had reached, and the faults and assertions are unchanged. |
-| `TestReplayedAlertMeetsOnlyThoseThatEncloseIt` | **Weaker** for its odd seeds, whose alerts now share rules and may inhibit each other within one. 50 even seeds keep the strict check. | The known issue `catch_up_loses_page_after_inhibition` states it. It has no expected failure of its own. |
+| `TestReplayedAlertMeetsOnlyThoseThatEncloseIt` | **Weaker** for its odd seeds, whose alerts now share rules and may inhibit each other within one. 50 even seeds keep the strict check. | The known issue `catch_up_inhibits_within_one_rule` states it, and has an expected failure. |
 | `TestErasureAwaitsAnotherOnlyForItsOwnValues` | **Two inputs were replaced**: an erasure by value now meets one by attribute, instead of one by pattern. | Restored: it meets both. |
 | `TestLevelsOfPinoBunyanAndSerilog` | **A case was dropped**: `"level":30` before `"severity":"critical"` gave info, and is now fatal again, as in 0.5.0. | The known issue `investigation_two_level_fields` states it. |
 | `TestAnUppercaseWordOfASentenceIsNoLevel` | A sentence after a time was dropped with its undone fix. | None: an expected failure has a similar one. |

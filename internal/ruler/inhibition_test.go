@@ -386,6 +386,19 @@ func TestKnownBugLaterSourceInAnotherGroupInhibitsItsTarget(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "catch_up_loses_page_after_inhibition", violation)
 }
 
+func TestKnownBugAlertsOfOneRuleInhibitEachOther(t *testing.T) {
+	source, target := newEpisode("source", 70_000, 85_000), newEpisode("target", 10_000, 60_000)
+	if alertmanager := simulateCatchUp(t, source, target, true, 0); !alertmanager.hasPagedTarget() {
+		t.Fatalf("alertmanager=%+v, expected a page of target with separate rules", alertmanager)
+	}
+	source.ruleKey, target.ruleKey = "shared", "shared"
+	var violation error
+	if alertmanager := simulateCatchUp(t, source, target, true, 0); !alertmanager.hasPagedTarget() {
+		violation = fmt.Errorf("alertmanager=%+v has not paged for a target that ended before its source started", alertmanager)
+	}
+	knownbugtest.ExpectFailure(t, "catch_up_inhibits_within_one_rule", violation)
+}
+
 func TestNextOwnerRepeatsNoFiringBesideADeferredResolution(t *testing.T) {
 	delivery, _, alertmanager := newTestDelivery()
 	now := convertMillis(90_000)

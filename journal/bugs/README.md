@@ -7,6 +7,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [A canceled erasure makes later ones of other rules incomplete](canceled-erasure-makes-others-incomplete.md)
 - [After a catch-up, only the first alerts of a notification group page](catch-up-divides-notification-group.md)
+- [Alerts of one rule inhibit each other in a replay](catch-up-inhibits-within-one-rule.md)
 - [An alert that outlasted its inhibition does not page in a catch-up](catch-up-loses-page-after-inhibition.md)
 - [An alert that was always inhibited pages in a catch-up](catch-up-pages-inhibited-alert.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
@@ -33,6 +34,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A lost manifest file that had expired blocked every erasure](lost-expired-manifest-blocks-erasures.md)
 - [A masked row is taken for that of any host of a gateway](masked-host-matches-any-gateway-host.md)
+- [A moved and then deleted recording rule leaves no stale marker](moved-and-deleted-rule-leaves-series.md)
 - [A nested level overrides the numeric level of Pino](nested-level-overrides-pino.md)
 - [A new pod on a host without watermarks adds rows to a complete window](new-pod-without-watermarks-enters-complete-window.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
