@@ -5,18 +5,19 @@ package model
 // the previous release runs only if that version is at least its own. See CONTRIBUTING.md.
 type ClusterVersion uint32
 
-// The versions of releases 0.3.0 to 0.6.0. Earlier releases have lower values.
+// The versions of releases 0.3.0 to 0.7.0. Earlier releases have lower values.
 const (
 	Version030 ClusterVersion = 3
 	Version040 ClusterVersion = 4
 	Version050 ClusterVersion = 5
 	Version060 ClusterVersion = 6
+	Version070 ClusterVersion = 7
 )
 
 // The range of versions at which this build can run.
 const (
 	MinClusterVersion = Version040
-	MaxClusterVersion = Version060
+	MaxClusterVersion = Version070
 )
 
 // CheckSupported returns an error if v is above MaxClusterVersion.
