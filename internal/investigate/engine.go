@@ -35,7 +35,6 @@ const (
 // Engine computes investigations. It is safe for concurrent use.
 type Engine struct {
 	EngineOptions
-	stepDurations    *prometheus.HistogramVec
 	samples          *cache.Cache[readKey, []*callgraph.Span]
 	results          *cache.Cache[readKey, cbor.RawMessage] // Of an ownedRead, or of one of its queries.
 	rowCounts        *cache.Cache[xxh3.Uint128, rowsID]
@@ -75,7 +74,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		}
 	}
 	e = &Engine{
-		EngineOptions: options, stepDurations: newStepDurations(options.Registerer),
+		EngineOptions:    options,
 		samples:          cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64 - cacheBytes/16),
 		results:          cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
 		rowCounts:        cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
@@ -153,12 +152,11 @@ func (e *Engine) AnalyzeWithHypotheses(
 		}
 	}
 	// The absence of a cause says nothing about health, because many steps can drop a symptom.
-	timer := e.startSteps()
 	measurements, err := first.stage.measureBounds(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	timer.endStep("bounds")
+	endStep(ctx, "bounds")
 	first.stage.removeRefutedChanges(measurements)
 	last := first
 	if next, isUseful := first.stage.planFollowUp(measurements); isUseful {
@@ -182,7 +180,7 @@ type search struct {
 }
 
 func (r reader) searchCauses(ctx context.Context, request Request, plan followUp) (s search, err error) {
-	screen, timer := newScreenStage(r, request), r.startSteps()
+	screen := newScreenStage(r, request)
 	screen.followUp = plan
 	if err := screen.screenScope(ctx); err != nil {
 		return s, err
@@ -190,19 +188,19 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 		s.result, err = screen.buildExpiredResult()
 		return s, err
 	}
-	timer.endStep("screen")
+	endStep(ctx, "screen")
 	s.stage = &coverageStage{screenStage: screen}
 	named := &namedStage{scopeReader: screen.scopeReader, gaps: screen.gaps}
 	if err := admission.CallAll(ctx, s.stage.loadCoverage, named.findNamedServices); err != nil {
 		return s, err
 	}
-	timer.endStep("coverage")
+	endStep(ctx, "coverage")
 	details := &detectionStage{coverageStage: s.stage, namedServices: named.namedServices}
 	endedSymptoms, err := detectSymptoms(ctx, details, named)
 	if err != nil {
 		return s, err
 	}
-	timer.endStep("detect")
+	endStep(ctx, "detect")
 	callPaths, err := (&traceStage{screen.scopeReader, screen.gaps}).traceSymptoms(ctx)
 	if err != nil {
 		return s, err
@@ -211,7 +209,7 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 	if s.incidents, err = explanation.locateIncidents(ctx, callPaths); err != nil {
 		return s, err
 	}
-	timer.endStep("localize")
+	endStep(ctx, "localize")
 	diagnoses, err := explanation.explainIncidents(ctx, s.incidents)
 	if err != nil {
 		return s, err
@@ -223,8 +221,8 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 	if err := (&onsetStage{details}).dateReport(ctx, diagnoses, endedSymptoms); err != nil {
 		return s, err
 	}
-	timer.endStep("explain")
-	defer timer.endStep("evidence")
+	endStep(ctx, "explain")
+	defer endStep(ctx, "evidence")
 	s.analysis, err = (&reportStage{s.stage}).buildAnalysis(ctx, diagnoses, endedSymptoms)
 	if s.analysis.NamedServices = named.namedServices; err != nil || len(diagnoses) == 0 {
 		return s, err

@@ -33,8 +33,9 @@ type forwardedRequest struct {
 
 // forwardedResponse includes the investigation's error, so that an error of the call is always a transport failure.
 type forwardedResponse struct {
-	Result []byte       `cbor:"1,keyasint,omitempty"` // JSON, followed by the trailer of dispatch.Statistics.
-	Error  *model.Error `cbor:"2,keyasint,omitempty"`
+	Result   []byte       `cbor:"1,keyasint,omitempty"` // JSON, followed by the trailer of dispatch.Statistics.
+	Error    *model.Error `cbor:"2,keyasint,omitempty"`
+	Timeline timeline     `cbor:"3,keyasint"`
 }
 
 // Investigate runs an investigation, stores it durably, and returns the JSON of its Result.
@@ -96,6 +97,8 @@ func (s *Service) callCoordinator(
 	case response.Error != nil:
 		return nil, response.Error
 	}
+	addTimeline(ctx, response.Timeline)
+	endStep(ctx, "forward")
 	return dispatch.GetStatistics(ctx).MergeTrailer(response.Result)
 }
 
@@ -108,9 +111,10 @@ func (s *Service) handleForwardedRequest(ctx context.Context, forwarded forwarde
 	}
 	statistics := &dispatch.Statistics{}
 	ctx = dispatch.WithStatistics(auth.WithKeyID(ctx, forwarded.KeyID), statistics)
+	ctx, timer := WithStepTimer(ctx)
 	result, err := s.coordinateInvestigation(ctx, forwarded.Tenant, request, time.Now().Add(-forwarded.Age))
 	if err != nil {
 		return forwardedResponse{Error: model.AsError(err)}, nil
 	}
-	return forwardedResponse{Result: statistics.AppendTrailer(slices.Clip(result))}, nil
+	return forwardedResponse{Result: statistics.AppendTrailer(slices.Clip(result)), Timeline: timer.getTimeline()}, nil
 }

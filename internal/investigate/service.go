@@ -39,6 +39,7 @@ type Snapshots interface {
 // ServiceOptions configures a Service.
 type ServiceOptions struct {
 	Engine    *Engine
+	NodeName  string
 	Snapshots Snapshots
 	Clock     *model.ClusterClock // Optional.
 	// ChooseCoordinator returns the node that runs an investigation instead of this one, or the zero Peer. Optional.
@@ -60,7 +61,9 @@ type Service struct {
 	active    *admission.Semaphore
 	limits    concurrencyLimits
 	overviews tenantCounts // The running ones.
-	durations *prometheus.HistogramVec
+	nodeName  string
+
+	durations, stepDurations *prometheus.HistogramVec
 
 	chooseCoordinator, chooseIdleNode func() model.Peer // Can be nil.
 }
@@ -79,7 +82,8 @@ func NewService(options ServiceOptions) *Service {
 		return maxRunningCount / 2
 	}
 	service := &Service{
-		Engine: options.Engine, snapshots: options.Snapshots,
+		Engine: options.Engine, snapshots: options.Snapshots, nodeName: options.NodeName,
+		stepDurations:     newStepDurations(options.Registerer),
 		chooseCoordinator: options.ChooseCoordinator, chooseIdleNode: options.ChooseIdleNode,
 		Results: &resultstore.Store{
 			Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write, Clock: options.Clock,
@@ -114,12 +118,14 @@ func (s *Service) coordinateInvestigation(
 	defer s.running.Release(tenant, 1)
 	ctx, admittedRequest := admission.Start(ctx, admission.Investigation, tenant)
 	defer admittedRequest.Finish()
-	timer := s.startSteps()
+	ctx, endAttempt := s.startAttempt(ctx)
+	defer endAttempt()
 	if maxWait, _ := parseDuration("", request.MaxWait); maxWait > 0 && request.Snapshot == "" {
 		waitContext, cancel := context.WithTimeout(ctx, min(maxWait, maxWaitLimit))
 		defer cancel()
 		s.waitForCoverage(waitContext, tenant, request)
 		receivedAt = time.Now()
+		endStep(ctx, "wait")
 	}
 	// The limit precedes the pin, so that a refusal costs no commit, and a wait does not age the snapshot.
 	analysis, err := s.limits.startAnalysis(ctx, analysisKind{tenant, request.Service == ""}, receivedAt)
@@ -127,6 +133,7 @@ func (s *Service) coordinateInvestigation(
 		return nil, err
 	}
 	defer func() { analysis.finish(err) }()
+	endStep(ctx, "limit")
 	var ownPin *catalog.Snapshot
 	defer func() {
 		if err != nil && ownPin != nil {
@@ -143,7 +150,7 @@ func (s *Service) coordinateInvestigation(
 		if request.Snapshot == "" {
 			ownPin = &snapshot
 		}
-		timer.endStep("pin")
+		endStep(ctx, "pin")
 		startTime = time.Now()
 		if err := s.active.Acquire(ctx, tenant, 1); err != nil {
 			return nil, err
@@ -154,9 +161,9 @@ func (s *Service) coordinateInvestigation(
 	if err != nil {
 		return nil, err
 	}
-	timer = s.startSteps()
+	endStep(ctx, "report")
 	encodedMessage, err = s.storeResult(ctx, tenant, result, receivedAt)
-	timer.endStep("store")
+	endStep(ctx, "store")
 	s.durations.WithLabelValues(result.Verdict).Observe(time.Since(startTime).Seconds())
 	return encodedMessage, err
 }

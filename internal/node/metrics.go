@@ -1,12 +1,14 @@
 package node
 
 import (
+	"net/http"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/epochstore/epochstore/internal/health"
 	"github.com/epochstore/epochstore/internal/model"
@@ -15,8 +17,24 @@ import (
 func (n *node) registerMetrics() {
 	liveHeap := collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/gc/heap/live:bytes$")}
 	n.registry.MustRegister(collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(liveHeap)),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), prometheus.CollectorFunc(collectMachineMetrics),
 		prometheus.CollectorFunc(n.collectCatalogMetrics))
+}
+
+// newMetricsHandler serves all metrics, or with collect=machine only those of collectMachineMetrics, which are cheap
+// enough to sample many times a second.
+func (n *node) newMetricsHandler() http.HandlerFunc {
+	machineRegistry := prometheus.NewRegistry()
+	machineRegistry.MustRegister(prometheus.CollectorFunc(collectMachineMetrics))
+	allMetrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})
+	machineMetrics := promhttp.HandlerFor(machineRegistry, promhttp.HandlerOpts{DisableCompression: true})
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("collect") == "machine" {
+			machineMetrics.ServeHTTP(writer, request)
+		} else {
+			allMetrics.ServeHTTP(writer, request)
+		}
+	}
 }
 
 func (n *node) collectCatalogMetrics(metrics chan<- prometheus.Metric) {

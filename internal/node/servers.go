@@ -9,7 +9,6 @@ import (
 	"net/http/pprof"
 	"sync"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/api"
@@ -91,7 +90,7 @@ func (n *node) registerAdministration(router *api.Router) {
 				return nil
 			})
 	}
-	handle(router.WithStaleRevocations(), "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP)
+	handle(router.WithStaleRevocations(), "GET /metrics", n.newMetricsHandler())
 	handle(router, "GET /debug/pprof/", pprof.Index)
 	handle(router, "GET /debug/pprof/profile", pprof.Profile)
 	handle(router, "GET /debug/pprof/trace", pprof.Trace)

@@ -148,7 +148,7 @@ func (n *node) createServices() error {
 	})
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
 		Snapshots: n.control, Write: n.writeDerived, Clock: n.control.Clock(), Registerer: n.registry,
-		ChooseCoordinator: n.control.ChooseSubstitute, ChooseIdleNode: n.control.ChooseIdleNode,
+		ChooseCoordinator: n.control.ChooseSubstitute, ChooseIdleNode: n.control.ChooseIdleNode, NodeName: n.options.Name,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
 			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage, ListStalledTraces: n.coverage.ListStalledTraces,
 			Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,

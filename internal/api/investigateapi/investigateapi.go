@@ -48,14 +48,15 @@ func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.
 		return err
 	}
 	startTime, statistics := time.Now(), &dispatch.Statistics{}
-	content, err := h.service.Investigate(dispatch.WithStatistics(request.Context(), statistics),
-		api.GetTenant(request), body)
+	ctx, timer := investigate.WithStepTimer(dispatch.WithStatistics(request.Context(), statistics))
+	content, err := h.service.Investigate(ctx, api.GetTenant(request), body)
 	if err != nil {
 		return err
 	}
 	// The body states a delay of the snapshot as a gap.
 	writer.Header().Set(api.SnapshotHeader, gjson.GetBytes(content, "snapshot").Str)
 	queryapi.SetStatisticsHeaders(writer.Header(), statistics, time.Since(startTime))
+	writer.Header().Add("Server-Timing", timer.FormatServerTiming())
 	api.WriteEncodedJSON(writer, http.StatusOK, content)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -104,6 +105,11 @@ func TestInvestigationsOnACluster(t *testing.T) {
 	requireCause(t, skewedResult)
 	if id := skewedResult.Header.Get("X-Snapshot-Id"); id != snapshot.ID {
 		t.Errorf("X-Snapshot-Id=%q, expected %q", id, snapshot.ID)
+	}
+	timingPattern := regexp.MustCompile(
+		`^total;dur=[\d.]+, node;desc="[^"]+", method;desc=\w+, .*pin;dur=[\d.]+, .*store;dur=[\d.]+`)
+	if timing := strings.Join(skewedResult.Header.Values("Server-Timing"), ", "); !timingPattern.MatchString(timing) {
+		t.Errorf("Server-Timing=%q, expected pattern=%s", timing, timingPattern)
 	}
 	if len(skewedResult.Coverage) == 0 || skewedResult.Coverage[0].Signal != "logs" ||
 		len(skewedResult.Coverage[0].LaggingSources) == 0 {
