@@ -110,7 +110,7 @@ type Investigation struct {
 const (
 	CompletenessComplete   = "complete"   // Watermarks show that the window has all records.
 	CompletenessEstimated  = "estimated"  // It has those of the accounted instances, if they keep the lateness bounds.
-	CompletenessIncomplete = "incomplete" // Investigation.Coverage lists the signals that have not covered it.
+	CompletenessIncomplete = "incomplete" // Investigation.Coverage and Gaps tell which records can still arrive.
 )
 
 // ServiceVerdict is the verdict for one service, and what that rests on.

@@ -77,12 +77,12 @@ func TestSummaryWhoseComputationPanickedIsNotServed(t *testing.T) {
 	member.declarations = []declaration{{signal: model.SignalCount, carriesService: true}} // An index out of range.
 	err := func() (err error) {
 		defer func() { err = fmt.Errorf("%v", recover()) }()
-		view.getSignalIndex()
+		view.getSignalIndex(possibleOrigins)
 		t.Fatal("the invalid signal causes no panic")
 		return nil
 	}()
 	member.declarations[0].signal = model.Logs
-	if index := view.getSignalIndex(); len(index.overdue) != 1 {
+	if index := view.getSignalIndex(possibleOrigins); len(index.overdue) != 1 {
 		t.Errorf("index=%+v after panic=%v, expected the lagging logs", index, err)
 	}
 }

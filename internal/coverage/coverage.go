@@ -64,6 +64,9 @@ type Coverage struct {
 	CoveredWithoutStops, DeliveredWithoutStops int64
 	// CoveredByOwnOrigins is CoveredWithoutStops without the wait for streams that have carried only other services.
 	CoveredByOwnOrigins int64
+	// PendingFrom, if not zero, precedes the window's end, and is the time from which such a stream can still deliver the
+	// records of a new instance. It limits CoveredThrough, except in a result of Service.GetOwnCoverage.
+	PendingFrom int64
 
 	// Each list has up to MaxListedOrigins origins that have not delivered up to the window's end, by ascending watermark.
 	Lagging, Unaccounted           []SourceProgress
@@ -73,9 +76,10 @@ type Coverage struct {
 	LastStopTime        int64 // The newest record time of the instances in UnaccountedCount.
 	TimelyCount         int   // Of the current origins.
 	// NotYetDue has other origins that have not delivered up to the window's end, if the request names at most
-	// MaxDetailedServices services. Its first is always the stream of any service that sets CoveredWithoutStops, if no list has it.
+	// MaxDetailedServices services. If PendingFrom sets CoveredWithoutStops, the first is its stream, unless a list has that.
 	NotYetDue []SourceProgress
-	// LateSource is the source of that stream, if its watermark is over shard.MaxTimelyDelay old.
+	// LateSource is the source of the stream that sets PendingFrom, if its watermark is over shard.MaxTimelyDelay old and no
+	// list has it as an origin of the service.
 	LateSource string
 	// LateStream is the delivering stream with the lowest watermark, if no list has it as an origin of the service, and that
 	// watermark precedes the window's end and is over shard.MaxTimelyDelay old. It is also set after the wait for it has ended.

@@ -19,6 +19,7 @@ func (c *Coverage) appendEncoded(buffer []byte, baseTime int64) []byte {
 	buffer = wire.AppendUvarints(append(buffer, byte(c.Signal), byte(c.Status), flags), uint64(c.OldUnaccountedCount))
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, c.LateSource), c.SilentSource)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, c.LateStream.Source), uint64(c.LateStream.Watermark))
+	buffer = binary.AppendUvarint(buffer, uint64(c.PendingFrom))
 	if c.Status == StatusCovered {
 		return buffer
 	}
@@ -66,6 +67,7 @@ func (c *Coverage) read(reader *responseReader, baseTime int64) {
 	c.LateSource, c.SilentSource = reader.readSubstring(), reader.readSubstring()
 	lateSource := reader.readSubstring()
 	c.LateStream = SourceProgress{Source: lateSource, Host: lateSource, Watermark: int64(reader.ReadUvarint())}
+	c.PendingFrom = int64(reader.ReadUvarint())
 	if c.Complete {
 		c.CoveredThrough, c.CoveredWithoutStops, c.CoveredByOwnOrigins = baseTime, baseTime, baseTime
 		c.DeliveredThrough, c.DeliveredWithoutStops = baseTime, baseTime

@@ -63,7 +63,7 @@ type partitionView struct {
 	// step is nil if the view has all services of the partition.
 	step *partitionStep
 
-	signals       cache.Lazy[*signalIndex]
+	signals       [originSetCount]cache.Lazy[*signalIndex]
 	pendingLimits cache.Lazy[*[model.SignalCount]pendingLimit]
 }
 

@@ -226,7 +226,10 @@ func (p *pendingStreams) computeLimit(now clock) pendingLimit {
 }
 
 // addPendingSources names the streams of limit that affect window, unless c lists them as origins of its service.
-func (c *Coverage) addPendingSources(now clock, window model.TimeRange, limit *pendingLimit) {
+func (c *Coverage) addPendingSources(now clock, window model.TimeRange, limit *pendingLimit, origins originSet) {
+	if limit.coveredTime < window.End {
+		c.PendingFrom = limit.coveredTime
+	}
 	isListed := func(source string) bool {
 		hasSource := func(origin SourceProgress) bool { return origin.Source == source }
 		return slices.ContainsFunc(c.Lagging, hasSource) || slices.ContainsFunc(c.Unaccounted, hasSource) || slices.ContainsFunc(c.NotYetDue, hasSource)
@@ -235,9 +238,11 @@ func (c *Coverage) addPendingSources(now clock, window model.TimeRange, limit *p
 		if now.getAge(awaited.Watermark) > shard.MaxTimelyDelay {
 			c.LateStream = awaited
 		}
-		if limit.coveredTime < window.End && limit.coveredTime == c.CoveredWithoutStops {
-			c.NotYetDue = slices.Insert(c.NotYetDue[:min(len(c.NotYetDue), MaxListedOrigins-1)], 0, awaited)
+		if c.PendingFrom != 0 {
 			c.LateSource = c.LateStream.Source
+		}
+		if origins == possibleOrigins && c.PendingFrom != 0 && c.PendingFrom == c.CoveredWithoutStops {
+			c.NotYetDue = slices.Insert(c.NotYetDue[:min(len(c.NotYetDue), MaxListedOrigins-1)], 0, awaited)
 		}
 	}
 	count := sort.Search(len(limit.silentGroups), func(index int) bool { return limit.silentGroups[index].times.Start >= window.End })

@@ -170,3 +170,27 @@ func TestLateStreamIsNamedWhileItDelivers(t *testing.T) {
 		}
 	}
 }
+
+// Host b is 50 s late, and more services are on time than a request for all services lists.
+func TestOwnCoverageWaitsOnlyForTheOriginsOfTheService(t *testing.T) {
+	senders := []sender{newDeclaring("b", model.Logs, 2000, endOfTests).withDelay(50).with(func(s *sender) { s.service = "tax" })}
+	for index := range 2 * maxTimelySignals * shard.PartitionCount {
+		name := fmt.Sprint("punctual-", index)
+		senders = append(senders, newDeclaring(name, model.Logs, 2200, 2400).with(func(s *sender) { s.service = name }))
+	}
+	cluster := newSenderCluster(t, senders)
+	snapshot, window := cluster.sealEpoch(getTime(2400)), model.TimeRange{Start: getTime(2300), End: getTime(2380)}
+	for _, services := range [][]string{nil, {"punctual-0", "tax"}} {
+		coverages, err := cluster.services[0].GetOwnCoverage(t.Context(), snapshot, services, window)
+		if err != nil || len(coverages) < 2 {
+			t.Fatalf("services=%q: coverages=%+v, error=%v", services, coverages, err)
+		}
+		for _, entry := range coverages {
+			isPunctual := entry.Service != "tax"
+			if entry.Complete != isPunctual || entry.OmittedCount > 0 || !window.Contains(entry.PendingFrom) ||
+				(entry.LateSource == "b") != isPunctual {
+				t.Errorf("services=%q: coverage=%+v, expected complete=%t", services, entry, isPunctual)
+			}
+		}
+	}
+}

@@ -117,7 +117,7 @@ func (s *Service) handleReadCoverage(ctx context.Context, request partitionReque
 			for index := range summaries {
 				if summary := &summaries[index]; summary.signal == request.Parameters.Signal {
 					var coverage Coverage
-					coverage.checkWindow(view.clock.Reported, request.Parameters.Window, summary)
+					coverage.checkWindow(view.clock.Reported, request.Parameters.Window, summary, possibleOrigins)
 					coverage.applyLoss(request.Parameters.Loss, request.Parameters.Window, summary.clockLead)
 					result.Add(ReadCoverage{coverage.Status, coverage.CoveredThrough, coverage.IsEstimated, 1})
 				}

@@ -19,7 +19,6 @@ type signalSummary struct {
 	origins []originStatus
 	// coveredTime and deliveredTime are the minima over the other origins.
 	coveredTime, deliveredTime int64
-	ownCoveredTime             int64 // coveredTime without pending.
 	measurableTime             int64 // See Coverage.MeasurableThrough.
 	// estimatedTimes has the times at which an origin can have a record that no watermark excludes.
 	estimatedTimes model.TimeRange
@@ -29,6 +28,24 @@ type signalSummary struct {
 	// isServiceDelivering means that any signal of the service has a current origin.
 	isServiceDelivering bool
 	assumptions         Assumptions // Without IsEstimated, which depends on the window.
+}
+
+// originSet selects the origins for which a window waits.
+type originSet uint8
+
+const (
+	// possibleOrigins includes the instances that can have started on the host of any stream with watermarks.
+	possibleOrigins originSet = iota
+	ownOrigins                // Those that the service is known to have.
+	originSetCount
+)
+
+// getCoveredTime returns the minimum over the origins that s.origins omits.
+func (s *signalSummary) getCoveredTime(origins originSet) int64 {
+	if origins == ownOrigins {
+		return s.coveredTime
+	}
+	return min(s.coveredTime, s.pending.coveredTime)
 }
 
 // summarizeService returns the summary of each signal that service has sent. The first request under an epoch computes it.
@@ -43,7 +60,6 @@ func (v *partitionView) summarizeService(service *serviceView, isDetailed bool) 
 			summary := v.clock.summarizeSignal(signal, statuses, isDetailed)
 			summary.service, summary.assumptions.HasForgottenOrigins = service.name, service.forgottenSignals.contains(signal)
 			summary.pending = &v.pendingLimits.Get(v.computePendingLimits)[signal]
-			summary.ownCoveredTime, summary.coveredTime = summary.coveredTime, min(summary.coveredTime, summary.pending.coveredTime)
 			summaries = append(summaries, summary)
 		})
 		isDelivering := slices.ContainsFunc(summaries, func(summary signalSummary) bool { return summary.timelyCount > 0 })
@@ -138,8 +154,10 @@ func (s *signalSummary) addAssumptions(status *originStatus, now clock) {
 
 // signalIndex lets a request for all services of a partition skip those whose origins are on time.
 type signalIndex struct {
-	overdue []*signalSummary // Also has those with a clockLead, and the first with each assumption.
-	timely  []*signalSummary // By ascending coveredTime.
+	// overdue also has those with a clockLead, and the first with each assumption. For ownOrigins, it has the first of each
+	// signal, which reports the pendingLimit.
+	overdue []*signalSummary
+	timely  []*signalSummary // By ascending getCoveredTime.
 	// stalledTraces is the part of overdue that ListStalledTraces returns.
 	stalledTraces []*signalSummary
 	estimated     []*signalSummary // Those of timely with estimatedTimes or pendingLimit.estimatedRanges, by descending end.
@@ -149,9 +167,19 @@ func (s *signalSummary) isStalled() bool {
 	return slices.ContainsFunc(s.origins, func(status originStatus) bool { return s.timelyCount == 0 || status.state == stateLagging })
 }
 
-func (v *partitionView) getSignalIndex() *signalIndex { return v.signals.Get(v.buildSignalIndex) }
+func (v *partitionView) getSignalIndex(origins originSet) *signalIndex {
+	return v.signals[origins].Get(func() *signalIndex { return v.buildSignalIndex(origins) })
+}
 
-func (v *partitionView) buildSignalIndex() *signalIndex {
+// promoteFirst moves the first summary of x.timely that isSelected to x.overdue.
+func (x *signalIndex) promoteFirst(isSelected func(*signalSummary) bool) {
+	if index := slices.IndexFunc(x.timely, isSelected); index >= 0 {
+		x.overdue = append(x.overdue, x.timely[index])
+		x.timely = slices.Delete(x.timely, index, index+1)
+	}
+}
+
+func (v *partitionView) buildSignalIndex(origins originSet) *signalIndex {
 	result := &signalIndex{timely: make([]*signalSummary, 0, len(v.services)*model.SignalCount)}
 	v.visitServices(nil, func(service *serviceView) {
 		summaries := v.summarizeService(service, false)
@@ -177,16 +205,17 @@ func (v *partitionView) buildSignalIndex() *signalIndex {
 		}
 	}
 	slices.SortFunc(result.timely, func(a, b *signalSummary) int {
-		if a.coveredTime != b.coveredTime {
-			return cmp.Compare(a.coveredTime, b.coveredTime)
+		if order := cmp.Compare(a.getCoveredTime(origins), b.getCoveredTime(origins)); order != 0 {
+			return order
 		}
 		return cmp.Or(strings.Compare(a.service, b.service), cmp.Compare(a.signal, b.signal))
 	})
 	for flagIndex := range new(Assumptions).listFlags() {
-		hasFlag := func(summary *signalSummary) bool { return *summary.assumptions.listFlags()[flagIndex] }
-		if index := slices.IndexFunc(result.timely, hasFlag); index >= 0 {
-			result.overdue = append(result.overdue, result.timely[index])
-			result.timely = slices.Delete(result.timely, index, index+1)
+		result.promoteFirst(func(summary *signalSummary) bool { return *summary.assumptions.listFlags()[flagIndex] })
+	}
+	if origins == ownOrigins {
+		for _, signal := range model.Signals {
+			result.promoteFirst(func(summary *signalSummary) bool { return summary.signal == signal })
 		}
 	}
 	result.estimated = slices.DeleteFunc(slices.Clone(result.timely), func(summary *signalSummary) bool {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	checkMethod = "coverage.check.v4"
+	checkMethod = "coverage.check.v5"
 	// maxTimelySignals bounds, in each partition, the results without a lagging or unaccounted origin of a request for all
 	// services.
 	maxTimelySignals = 32
@@ -24,7 +24,8 @@ type checkParameters struct {
 	IsDetailed bool            `cbor:"2,keyasint,omitempty"`
 	Loss       windowLoss      `cbor:"3,keyasint"`
 	// SelectsStalledTraces restricts a request for all services as ListStalledTraces describes.
-	SelectsStalledTraces bool `cbor:"4,keyasint,omitempty"`
+	SelectsStalledTraces bool      `cbor:"4,keyasint,omitempty"`
+	Origins              originSet `cbor:"5,keyasint,omitempty"`
 }
 
 // GetWindowCoverage returns the coverage of window for each signal that each of services has sent, sorted by service
@@ -33,19 +34,29 @@ type checkParameters struct {
 func (s *Service) GetWindowCoverage(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 ) ([]Coverage, error) {
-	parameters := checkParameters{Window: window, IsDetailed: len(services) > 0 && len(services) <= MaxDetailedServices}
-	return s.checkServices(ctx, snapshot, services, parameters)
+	return s.checkServices(ctx, snapshot, services, checkParameters{Window: window})
 }
 
-// ListStalledTraces is GetWindowCoverage for all services, but returns only the traces that have a lagging origin, or an
+// GetOwnCoverage is GetWindowCoverage without the wait for streams that have carried only other services, of which a large
+// fleet always has a late one. Coverage.PendingFrom tells from when they can add records.
+func (s *Service) GetOwnCoverage(
+	ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
+) ([]Coverage, error) {
+	return s.checkServices(ctx, snapshot, services, checkParameters{Window: window, Origins: ownOrigins})
+}
+
+// ListStalledTraces is GetOwnCoverage for all services, but returns only the traces that have a lagging origin, or an
 // unaccounted one and no current one. While a shard is cut off, every signal can lag, and none is omitted.
 func (s *Service) ListStalledTraces(ctx context.Context, snapshot catalog.Snapshot, window model.TimeRange) ([]Coverage, error) {
-	return s.checkServices(ctx, snapshot, nil, checkParameters{Window: window, SelectsStalledTraces: !newClock(snapshot).Reported.IsStalled})
+	return s.checkServices(ctx, snapshot, nil, checkParameters{
+		Window: window, Origins: ownOrigins, SelectsStalledTraces: !newClock(snapshot).Reported.IsStalled,
+	})
 }
 
 func (s *Service) checkServices(
 	ctx context.Context, snapshot catalog.Snapshot, services []string, parameters checkParameters,
 ) ([]Coverage, error) {
+	parameters.IsDetailed = len(services) > 0 && len(services) <= MaxDetailedServices
 	parameters.Loss = s.findLoss(snapshot, parameters.Window)
 	responses, err := callPartitions(ctx, s, checkMethod, snapshot, services, parameters)
 	if err != nil {
@@ -70,14 +81,14 @@ func (s *Service) handleCheck(ctx context.Context, _ model.Peer, data []byte) ([
 			Lagging:     coverage.Lagging[:0], Unaccounted: coverage.Unaccounted[:0], NotYetDue: coverage.NotYetDue[:0],
 			Stops: coverage.Stops[:0],
 		}
-		coverage.checkWindow(request.Epoch.Clock.Reported, window, summary)
+		coverage.checkWindow(request.Epoch.Clock.Reported, window, summary, request.Parameters.Origins)
 		coverage.applyLoss(request.Parameters.Loss, window, summary.clockLead)
 		buffer = coverage.appendEncoded(buffer[:0], window.End)
 		response = wire.AppendBytes(wire.AppendBytes(response, summary.service), buffer)
 	}
 	err := request.visitPartitions(ctx, s, func(view *partitionView, services []string) {
 		if len(services) == 0 {
-			view.getSignalIndex().visitIncomplete(request.Parameters, appendCoverage)
+			view.getSignalIndex(request.Parameters.Origins).visitIncomplete(request.Parameters, appendCoverage)
 			return
 		}
 		view.visitServices(services, func(service *serviceView) {
@@ -103,7 +114,9 @@ func (x *signalIndex) visitIncomplete(parameters checkParameters, visit func(sum
 	for _, summary := range x.overdue {
 		visit(summary, 0)
 	}
-	count := sort.Search(len(x.timely), func(index int) bool { return !hasLoss && x.timely[index].coveredTime >= window.End })
+	count := sort.Search(len(x.timely), func(index int) bool {
+		return !hasLoss && x.timely[index].getCoveredTime(parameters.Origins) >= window.End
+	})
 	omittedCount := max(count-maxTimelySignals, 0)
 	for _, summary := range slices.Backward(x.timely[:count-omittedCount]) {
 		visit(summary, omittedCount)
@@ -123,10 +136,11 @@ func (s *signalSummary) isEstimated(window model.TimeRange) bool {
 }
 
 // checkWindow sets the coverage of window to the minimum over the origins.
-func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signalSummary) {
-	c.CoveredThrough, c.DeliveredThrough = min(window.End, summary.coveredTime), min(window.End, summary.deliveredTime)
+func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signalSummary, origins originSet) {
+	c.CoveredThrough = min(window.End, summary.getCoveredTime(origins))
+	c.DeliveredThrough = min(window.End, summary.deliveredTime)
 	c.CoveredWithoutStops, c.DeliveredWithoutStops = c.CoveredThrough, c.DeliveredThrough
-	c.CoveredByOwnOrigins = min(window.End, summary.ownCoveredTime)
+	c.CoveredByOwnOrigins = min(window.End, summary.coveredTime)
 	for index := range summary.origins {
 		status := &summary.origins[index]
 		isBehind := status.newestTime < window.End
@@ -160,7 +174,7 @@ func (c *Coverage) checkWindow(now clock, window model.TimeRange, summary *signa
 			c.MeasurableThrough = summary.measurableTime
 		}
 	}
-	c.addPendingSources(now, window, summary.pending)
+	c.addPendingSources(now, window, summary.pending, origins)
 	c.IsEstimated = summary.isEstimated(window) || c.UnaccountedCount+c.OldUnaccountedCount > 0
 	switch {
 	case c.CoveredThrough >= window.End:

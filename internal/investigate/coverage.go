@@ -106,11 +106,13 @@ func (a *coverageStage) addAssumptionNotes() {
 	}
 }
 
-// addPendingSourceNotes names a stream with watermarks that delays the coverage of other services, and one that no longer does.
+// addPendingSourceNotes names a late stream with watermarks that can carry any service next, and a silent one.
 func (a *coverageStage) addPendingSourceNotes() {
 	if index := slices.IndexFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.LateSource != "" }); index >= 0 {
-		a.notes = append(a.notes, fmt.Sprintf("The %s of every service wait up to %g minutes for the late watermark of %s, "+
-			"because an instance can have started there.", a.coverage[index].Signal, coverage.LatenessBound.Minutes(), a.coverage[index].LateSource))
+		entry := &a.coverage[index]
+		a.notes = append(a.notes, fmt.Sprintf("The %s of %s, and perhaps of other hosts, have a late watermark of %s. "+
+			"The records of instances that have started there since can be missing.",
+			entry.Signal, entry.LateSource, time.Unix(0, entry.LateStream.Watermark).UTC().Format("15:04:05 UTC")))
 	}
 	if index := slices.IndexFunc(a.coverage, func(entry coverage.Coverage) bool { return entry.SilentSource != "" }); index >= 0 {
 		a.notes = append(a.notes, fmt.Sprintf("Open streams with watermarks, such as the %s of %s, have delivered nothing for over %g minutes. "+

@@ -80,7 +80,7 @@ func TestGapNamesLateRecords(t *testing.T) {
 func TestGapNamesALateOrSilentSourceOfAnotherService(t *testing.T) {
 	t.Parallel()
 	for expected, entry := range map[string]coverage.Coverage{
-		"late watermark of host-b":       {Status: coverage.StatusNotYetDue, CoveredThrough: convertSeconds(-60), LateSource: "host-b"},
+		"host-b, and perhaps of other":   {Complete: true, PendingFrom: convertSeconds(-60), LateSource: "host-b"},
 		"host-b, have delivered nothing": {Complete: true, SilentSource: "host-b"},
 	} {
 		entry.Service, entry.Signal = "tax", model.Logs
@@ -119,5 +119,32 @@ func TestGapNamesAPossibleLoss(t *testing.T) {
 	entry.HasPossibleLoss = true
 	if !hasGap(t, getTelemetrySnapshot(), entry, "quorum recovery") {
 		t.Errorf("coverage=%+v gives no gap about the loss", entry)
+	}
+}
+
+// The origins of payments have covered every window. A stream of another service has delivered through pendingFrom.
+func TestPendingStreamOfAnotherServicePermitsNoAnomaly(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	for seconds := range data.generateTimes(-1500, 0, 4) {
+		data.addRequest(seconds, data.drawHop("payments", 4, 0))
+	}
+	pendingFrom := convertSeconds(-18)
+	for lateSource, expected := range map[string]string{"": "complete", "host-b": "incomplete"} {
+		engine := data.newEngine()
+		engine.GetCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) ([]coverage.Coverage, error) {
+			return []coverage.Coverage{
+				{Service: "payments", Signal: model.Traces, Complete: true, PendingFrom: pendingFrom, LateSource: lateSource},
+			}, nil
+		}
+		result, err := engine.Analyze(t.Context(), getTelemetrySnapshot(), Request{Service: "payments"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		isTrimmed := result.Current.End.UnixNano() == pendingFrom
+		if result.Verdict != "no_anomaly" || result.Completeness != expected || isTrimmed != (lateSource == "") {
+			t.Errorf("late_source=%q: verdict=%s completeness=%s is_trimmed=%t, expected no_anomaly and %s",
+				lateSource, result.Verdict, result.Completeness, isTrimmed, expected)
+		}
 	}
 }

@@ -150,7 +150,7 @@ func (n *node) createServices() error {
 		Snapshots: n.control, Write: n.writeDerived, Clock: n.control.Clock(), Registerer: n.registry,
 		ChooseCoordinator: n.control.ChooseSubstitute, ChooseIdleNode: n.control.ChooseIdleNode, NodeName: n.options.Name,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
-			Queries: n.queries, GetCoverage: n.coverage.GetWindowCoverage, ListStalledTraces: n.coverage.ListStalledTraces,
+			Queries: n.queries, GetCoverage: n.coverage.GetOwnCoverage, ListStalledTraces: n.coverage.ListStalledTraces,
 			Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
 			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
 			FindingsBytes: n.getMemoryShare(symptomIndexPercent),

@@ -45,6 +45,7 @@ type scopeCoverage struct {
 	waitingCount        int
 	hasUnlistedWaiting  bool  // Further services wait, whose names are unknown.
 	coveredThrough      int64 // By the services that do not wait.
+	pendingFrom         int64 // The lowest coverage.Coverage.PendingFrom, or the window's end.
 	isEstimated         bool
 	oldUnaccountedCount int
 }
@@ -55,10 +56,13 @@ func (a *Analysis) isAwaited(entry *coverage.Coverage) bool {
 }
 
 func (a *Analysis) summarizeCoverage() *scopeCoverage {
-	result, servicesByName := &scopeCoverage{coveredThrough: a.Current.End}, map[string]*serviceCoverage{}
+	result, servicesByName := &scopeCoverage{coveredThrough: a.Current.End, pendingFrom: a.Current.End}, map[string]*serviceCoverage{}
+	hasLateSource := false
 	for index := range a.Coverage {
 		entry := &a.Coverage[index]
 		result.isEstimated = result.isEstimated || entry.IsEstimated
+		result.pendingFrom = min(result.pendingFrom, cmp.Or(entry.PendingFrom, a.Current.End))
+		hasLateSource = hasLateSource || entry.LateSource != ""
 		result.oldUnaccountedCount += entry.OldUnaccountedCount
 		result.hasUnlistedWaiting = result.hasUnlistedWaiting || entry.OmittedCount > 0 && a.isAwaited(entry)
 		if entry.Complete && entry.UnaccountedCount == 0 {
@@ -82,6 +86,10 @@ func (a *Analysis) summarizeCoverage() *scopeCoverage {
 		} else {
 			result.coveredThrough = min(result.coveredThrough, service.coveredThrough)
 		}
+	}
+	// While the hosts of other services are on time, a few seconds less make an open-ended window complete.
+	if a.IsOpenEnded && !hasLateSource && result.pendingFrom > a.Current.Start {
+		result.coveredThrough = min(result.coveredThrough, result.pendingFrom)
 	}
 	result.services = slices.DeleteFunc(result.services, func(s *serviceCoverage) bool { return !s.isWaiting() && s.UnaccountedCount == 0 })
 	slices.SortFunc(result.services, func(left, right *serviceCoverage) int {
@@ -164,6 +172,8 @@ func (a *Analysis) describeHealthyScope(scope *scopeCoverage) string {
 	case scope.coveredThrough < a.Current.End:
 		summary += fmt.Sprintf(" through %s, where coverage ends", formatClock(scope.coveredThrough))
 	case len(accepted) > 0:
+	case scope.pendingFrom < a.Current.End:
+		summary += ", whose known sources have covered the window"
 	case scope.isEstimated:
 		summary += ", whose sources are estimated to have covered the window"
 	default:
@@ -257,7 +267,7 @@ func (a *Analysis) addCoverage(result *Result, scope *scopeCoverage, hasOtherDou
 		gaps = append(gaps, fmt.Sprintf("%d more signals, which lag less, are incomplete.", omittedCount))
 	}
 	switch {
-	case len(result.Coverage) > 0 || a.Expiry != "":
+	case len(result.Coverage) > 0 || a.Expiry != "" || scope.pendingFrom < result.Current.End.UnixNano():
 		result.Completeness = client.CompletenessIncomplete
 	case scope.isEstimated || len(a.Scope.Services) == 0:
 		result.Completeness = client.CompletenessEstimated
@@ -323,7 +333,7 @@ func (s *serviceCoverage) describeStops(bound coverage.TrafficBound) string {
 }
 
 func (a *Analysis) describeIncompleteSignals(incomplete []Coverage, scope *scopeCoverage) (gaps []string) {
-	dueTime := scope.coveredThrough
+	dueTime := min(scope.coveredThrough, scope.pendingFrom)
 	for _, entry := range incomplete {
 		if entry.Status == coverage.StatusNotYetDue.String() {
 			dueTime = min(dueTime, entry.CoveredThrough.UnixNano())
