@@ -51,7 +51,7 @@ type Engine struct {
 type EngineOptions struct {
 	Queries *query.Engine
 	Rollups *rollup.Reader
-	// GetCoverage is coverage.Service.GetWindowCoverage.
+	// GetCoverage is coverage.Service.GetOwnCoverage.
 	GetCoverage func(
 		ctx context.Context, snapshot catalog.Snapshot, services []string, window model.TimeRange,
 	) ([]coverage.Coverage, error)
