@@ -125,7 +125,7 @@ func (s *Store) Write(ctx context.Context, records []client.AuditRecord) error {
 	// The shard rejects only records that are older than their retention.
 	_, err = s.Ingest(ctx, ingest.Request{
 		Tenant: Tenant, Signal: model.Logs, Body: body, BatchID: rand.Text(),
-		Source: fmt.Sprint("audit-", mathrand.IntN(sourceCount)), IsDerived: s.Catalog.GetClusterVersion() >= model.Version050,
+		Source: fmt.Sprint("audit-", mathrand.IntN(sourceCount)), IsDerived: true,
 	})
 	return err
 }

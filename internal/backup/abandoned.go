@@ -223,7 +223,7 @@ func (s *Service) isAbandonedByRecovery(abandoned *source) bool {
 // backup. ownPoint can be nil.
 func (s *Service) recordRollback(ctx context.Context, abandoned *source, ownPoint *catalog.RestorePoint) error {
 	state := s.catalog.State()
-	if state.GetClusterVersion() < model.Version060 || s.isAbandonedByRecovery(abandoned) {
+	if s.isAbandonedByRecovery(abandoned) {
 		return nil
 	}
 	rollback := catalog.Rollback{Key: abandonedKeyPrefix + abandoned.getNewest().getKey(), LostSince: math.MaxInt64}

@@ -117,7 +117,7 @@ func TestObjectsOfAnAbandonedBackupAreRetainedUntilTheyExpire(t *testing.T) {
 	requireSuccess(t, original.Write(t.Context()))
 	oldCopy.addObjects(t, 1, 2, 4)
 	requireSuccess(t, oldCopy.Write(t.Context()))
-	nextPlanner := New(oldCopy, objects, oldCopy.checkBucket)
+	nextPlanner := oldCopy.newPlanner(objects)
 	requireSuccess(t, nextPlanner.Write(t.Context()))
 	for _, service := range []*Service{oldCopy.Service, nextPlanner} {
 		for id, expected := range map[model.CopyID]bool{1: true, 2: true, 4: false} {
@@ -161,7 +161,7 @@ func TestNextPlannerAbandonsNoBackupOfItsOwnCatalog(t *testing.T) {
 	c.addObjects(t, 1, 2)
 	requireSuccess(t, c.Write(t.Context()))
 	c.archivePart(t, 2)
-	requireSuccess(t, New(c, c.objects, c.checkBucket).Write(t.Context()))
+	requireSuccess(t, c.newPlanner(c.objects).Write(t.Context()))
 	if files, _, err := c.listFiles(t.Context(), abandonedKeyPrefix); err != nil || len(files) > 0 {
 		t.Errorf("abandoned_files=%v, error=%v, expected none", files, err)
 	}
@@ -206,7 +206,7 @@ func TestStaleReadReleasesNoObjectOfAnAbandonedBackup(t *testing.T) {
 			case "manifest":
 				hideKeyOnce(original.getManifestKey())
 			}
-			nextPlanner := New(oldCopy, objects, oldCopy.checkBucket)
+			nextPlanner := oldCopy.newPlanner(objects)
 			requireSuccess(t, nextPlanner.Write(t.Context()))
 			if !nextPlanner.IsObjectRetained(1) || staleFile != "object" && !nextPlanner.IsObjectRetained(2) {
 				t.Error("an object of the abandoned backup can be deleted")
@@ -222,7 +222,7 @@ func TestStaleReadOfAManifestFileAbandonsNoBackup(t *testing.T) {
 	requireSuccess(t, c.Write(t.Context()))
 	c.archivePart(t, 1)
 	hideKeyOnce(c.getManifestKey())
-	requireSuccess(t, New(c, objects, c.checkBucket).Write(t.Context()))
+	requireSuccess(t, c.newPlanner(objects).Write(t.Context()))
 	if files, _, err := c.listFiles(t.Context(), abandonedKeyPrefix); err != nil || len(files) > 0 {
 		t.Errorf("abandoned_files=%v, error=%v, expected none", files, err)
 	}
@@ -235,7 +235,7 @@ func TestLostManifestFileAbandonsNoBackup(t *testing.T) {
 	requireSuccess(t, c.Write(t.Context()))
 	c.archivePart(t, 1)
 	requireSuccess(t, objects.Delete(t.Context(), c.getManifestKey()))
-	requireSuccess(t, New(c, objects, c.checkBucket).Write(t.Context()))
+	requireSuccess(t, c.newPlanner(objects).Write(t.Context()))
 	if files, _, err := c.listFiles(t.Context(), abandonedKeyPrefix); err != nil || len(files) > 0 {
 		t.Errorf("abandoned_files=%v, error=%v, expected none", files, err)
 	}

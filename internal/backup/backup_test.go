@@ -54,11 +54,20 @@ func newTestCluster(t *testing.T, objects *objstore.Client, id uint64) *testClus
 	c.lookupLimit = 0 // Most tests write no objects for their parts.
 	initialize := catalog.InitializeCommand{
 		Cluster: catalog.Cluster{ID: id, ShardCount: 1}, WallTime: int64(id) * int64(time.Hour),
+		ClusterVersion: model.MaxClusterVersion,
 	}
 	requireSuccess(t, c.commit(catalog.Command{Initialize: &initialize}))
 	requireSuccess(t,
 		c.commit(catalog.Command{Place: &catalog.PlaceCommand{DesiredNodes: map[model.ShardID][]model.NodeID{0: nil}}}))
 	return c
+}
+
+// newPlanner returns the Service of another node of c.
+func (c *testCluster) newPlanner(objects *objstore.Client) *Service {
+	planner := New(c, objects, c.checkBucket)
+	planner.SetShards(c)
+	planner.lookupLimit = c.lookupLimit
+	return planner
 }
 
 func (c *testCluster) commit(command catalog.Command) error {

@@ -22,9 +22,6 @@ const maxKeyAbsence = 24 * time.Hour
 // recordProtectingKeys updates catalog.BackupState.ProtectingKeys with a listing of prefix.
 func (s *Service) recordProtectingKeys(ctx context.Context, prefix string, listedKeys []string) error {
 	state := s.catalog.State()
-	if state.GetClusterVersion() < model.Version060 {
-		return nil
-	}
 	previous, next := state.GetBackupState().ProtectingKeys, catalog.ProtectingKeys{}
 	leaseTime, timeout := max(state.GetLeaseTime(), 1), min(state.GetRetention().Current.Grace, maxKeyAbsence)
 	if slices.ContainsFunc(state.ListErasures(), isDeletingCopies) {

@@ -52,7 +52,7 @@ func TestCopyThatTheBucketHidesForHoursStillRetainsItsObjects(t *testing.T) {
 	requireSuccess(t, oldCopy.Write(t.Context()))
 	writeBackups := func(count int, interval time.Duration) {
 		for range count {
-			oldCopy.Service = New(oldCopy, objects, oldCopy.checkBucket) // A new planner.
+			oldCopy.Service = oldCopy.newPlanner(objects) // A new planner.
 			oldCopy.SetShards(oldCopy)
 			pointCluster{oldCopy, t}.advanceTime(interval)
 			requireSuccess(t, oldCopy.Write(t.Context()))

@@ -310,18 +310,16 @@ func (s *Service) importSource(ctx context.Context, cluster *source) error {
 	}
 	command := cluster.newImportCommand()
 	var err error
-	if cluster.point == nil && state.GetClusterVersion() >= model.Version050 {
+	if cluster.point == nil {
 		if command.LostSince, err = s.findColdHorizon(ctx, cluster); err != nil {
 			return err
 		}
 	}
-	if state.GetClusterVersion() >= model.Version060 {
-		if command.Erasures, err = s.listLaterErasures(ctx, cluster); err != nil {
-			return err
-		}
-		if cluster.point != nil {
-			command.IssuedCopies = cluster.point.IssuedCopies
-		}
+	if command.Erasures, err = s.listLaterErasures(ctx, cluster); err != nil {
+		return err
+	}
+	if cluster.point != nil {
+		command.IssuedCopies = cluster.point.IssuedCopies
 	}
 	if err := s.checkOverlap(ctx, cluster); err != nil {
 		return err

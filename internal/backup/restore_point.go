@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -111,10 +110,6 @@ func (s *Service) WriteNow(ctx context.Context) (model.Time, error) {
 		return 0, model.Errorf(model.CodeUnavailable, "the cluster has no shards yet")
 	case state.GetBackupState().AwaitsRestore:
 		return 0, state.CheckRestore()
-	case state.GetClusterVersion() < model.Version050:
-		return 0, cmp.Or(s.Write(ctx), model.Errorf(model.CodeConflict, "the backup has only the cold parts, "+
-			"because cluster_version=%d has no restore points; run `epochstore admin finalize-upgrade`, "+
-			"and back up again", state.GetClusterVersion()))
 	}
 	if err := s.writeCurrent(ctx, pointRequest{isUrgent: true, requiresPoint: true}); err != nil {
 		return 0, err
@@ -126,9 +121,6 @@ func (s *Service) WriteNow(ctx context.Context) (model.Time, error) {
 // writeCurrent is writePoint for a restore point that begins after the call. It sets request.minEpoch.
 func (s *Service) writeCurrent(ctx context.Context, request pointRequest) error {
 	state := s.catalog.State()
-	if state.GetClusterVersion() < model.Version050 {
-		return s.Write(ctx)
-	}
 	if err := s.shards.FlushAll(ctx); err != nil {
 		return err
 	}
@@ -155,8 +147,8 @@ func (r pointRequest) allowsPartialBackup(state *catalog.State, listing *catalog
 	isBacklog := func(entry *catalog.Part) bool {
 		return entry.CreatedAt < maxCreatedAt && entry.AwaitsUpload()
 	}
-	return !r.requiresPoint && !listing.RequiresPoint && (state.GetClusterVersion() < model.Version050 ||
-		!state.HasRecords() && !state.HasRules() || slices.ContainsFunc(listing.Parts, isBacklog))
+	return !r.requiresPoint && !listing.RequiresPoint &&
+		(!state.HasRecords() && !state.HasRules() || slices.ContainsFunc(listing.Parts, isBacklog))
 }
 
 // getStreamTables returns those of the restore point of listing if it is ready for a backup, and else nil.

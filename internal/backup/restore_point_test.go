@@ -268,7 +268,7 @@ func TestNewWriterBeginsALatePointThatIsAlreadyOverdue(t *testing.T) {
 	entry := c.flushEntry()
 	c.uploadPart(entry)
 	c.advanceTime(minPointAge)
-	c.Service = New(c, c.objects, c.checkBucket)
+	c.Service = c.newPlanner(c.objects)
 	c.SetShards(c)
 	requireSuccess(t, c.Write(t.Context()))
 	c.requireBackup(2, "2")
@@ -309,15 +309,6 @@ func TestRepeatedRestoreWritesNoMarkerAgain(t *testing.T) {
 		_, err = restored.Restore(ctx, "")
 	}
 	requireSuccess(t, err)
-}
-
-func TestBackupOnRequestFailsBeforeTheUpgradeIsFinal(t *testing.T) {
-	c := newTestCluster(t, startReliableObjectStore(t), 1)
-	requireSuccess(t, c.addPart(t.Context(), 1))
-	requireSuccess(t, c.waitForNextEpoch(t.Context()))
-	if _, err := c.WriteNow(t.Context()); !model.HasCode(err, model.CodeConflict) || !c.state.LacksRestorePoint() {
-		t.Errorf("error=%v, lacks_point=%t, expected a conflict and true", err, c.state.LacksRestorePoint())
-	}
 }
 
 func TestBackupOnRequestWaitsForTheUploadOfOldParts(t *testing.T) {

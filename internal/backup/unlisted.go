@@ -55,9 +55,6 @@ func (s *Service) RunSweeps(ctx context.Context, isLeader func() bool, logger *s
 // objects that can belong to another cluster (CodeConflict) or to a damaged manifest file.
 func (s *Service) DeleteUnlistedObjects(ctx context.Context, ignoresGracePeriod bool) (retainedBackupKeys []string, _ error) {
 	state := s.catalog.State()
-	if state.GetClusterVersion() < model.Version050 {
-		return nil, nil
-	}
 	// A later import would not be in the catalog that listUnknownObjects sees.
 	importedIDs, issued := state.ListImportedClusters(), state.GetBackupState().IssuedCopies
 	unlisted, damaged, err := s.listUnknownObjects(ctx, ignoresGracePeriod)

@@ -59,10 +59,11 @@ func TestFinalizationLetsAnErasureRevokeTheSnapshotOfAnExpiredPart(t *testing.T)
 	f.updateErasure(ErasureCommand{EndsStep: true})
 	f.updateErasure(ErasureCommand{RevokesSnapshots: true})
 	f.seal(time.Second)
-	f.pin(model.Day)
+	pin := Command{Pin: &PinCommand{Tenant: testTenant, Lease: model.Day, MaxPins: 2}}
+	f.mustApply(pin)
 	f.mustApply(Command{Rewrite: &RewriteCommand{Inputs: []model.PartID{part.ID}}})
 	f.seal(time.Second)
-	later := f.pin(model.Day)
+	later := SnapshotReference{CatalogIndex: f.mustApply(pin).Index}
 	for f.getErasure().Phase != DeletingCopies {
 		f.updateErasure(ErasureCommand{EndsStep: true})
 	}
@@ -73,7 +74,7 @@ func TestFinalizationLetsAnErasureRevokeTheSnapshotOfAnExpiredPart(t *testing.T)
 	if f.expireRecentEpochs(); len(f.state.ListParts(f.getErasure().AwaitsDeletionOf)) > 0 {
 		t.Error("the erasure still waits for the expired part")
 	}
-	if _, err := f.state.GetSnapshot(testTenant, f.parseID(later.ID)); err != nil {
-		t.Errorf("the later snapshot has error=%v", err)
+	if f.state.findSnapshot(testTenant, later).Epoch == nil {
+		t.Error("the erasure has revoked the later snapshot")
 	}
 }

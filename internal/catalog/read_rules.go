@@ -18,16 +18,14 @@ const (
 
 const (
 	// issuerVersion is the release in the snapshot IDs that this build issues.
-	issuerVersion = model.Version060
-	// minIssuerVersion is the last release that changed the results of all kinds.
-	minIssuerVersion = model.Version040
+	issuerVersion = model.Version070
+	// minIssuerVersion is the oldest release whose snapshots this build reads.
+	minIssuerVersion = model.MinClusterVersion
 )
 
 // lastChangeVersions has the last release that changed a kind's results, if that follows minIssuerVersion.
 var lastChangeVersions = map[ReadKind]model.ClusterVersion{
-	ReadPromQL:        model.Version060,
-	ReadCoverage:      model.Version060,
-	ReadInvestigation: model.Version060,
+	ReadInvestigation: model.Version070,
 }
 
 // CheckRules returns CodeGone if a read of kind under s can have returned other bytes on the release that issued s.

@@ -65,7 +65,7 @@ func (m *linkMonitor) findUnreachableNodes(getPollTime func(model.NodeID) time.T
 func (m *linkMonitor) findConnectedPeers(
 	ctx context.Context, getPollTime func(model.NodeID) time.Time,
 ) (ids []model.NodeID) {
-	if m.access.HasReadLease() || m.access.state.GetClusterVersion() < model.Version050 {
+	if m.access.HasReadLease() {
 		m.cutOffCount = 0
 		return nil
 	}

@@ -91,7 +91,7 @@ func (c *snapshotService) submitPins(tenant string, batch []*pinRequest) {
 	if c.options.GetMaxPins != nil {
 		command.MaxPins = c.options.GetMaxPins(tenant)
 	}
-	if auth.GetKeyID(batch[0].ctx) != 0 && c.state.GetClusterVersion() >= model.Version050 {
+	if auth.GetKeyID(batch[0].ctx) != 0 {
 		for _, request := range batch {
 			command.Creators = append(command.Creators, auth.GetKeyID(request.ctx))
 		}

@@ -64,8 +64,6 @@ type heartbeat struct {
 	Disk     catalog.DiskUsage
 	Shards   []ShardReport
 	Refusals []catalog.RefusalKey `cbor:",omitempty"`
-	// RefusedBatches repeats Refusals before model.Version050. Without it, a leader of 0.4.0 waits for no retry.
-	RefusedBatches []refusedBatch `cbor:",omitempty"`
 	// See reportFence.
 	IsFenced      bool     `cbor:",omitempty"`
 	SpreadTenants []string `cbor:",omitempty"`

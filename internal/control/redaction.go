@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 )
 
@@ -17,20 +16,11 @@ func (c *catalogAccess) SetRedactionRules(
 	command := catalog.SetRedactionCommand{
 		Tenant: tenant, Rules: rules, Key: redact.NewKey(), ExpectedRevision: expectedRevision,
 	}
-	if err := c.Sync(ctx); err != nil { // For the cluster version.
-		return err
-	}
-	if c.state.GetClusterVersion() < model.Version060 { // The state machine cannot compare the revision yet.
-		if err := command.CheckRevision(c.state.GetRedaction(tenant)); err != nil {
-			return err
-		}
-		command.ExpectedRevision = nil
-	}
 	result, err := c.submit(ctx, catalog.Command{SetRedaction: &command})
 	if err == nil {
 		err = c.waitForLeaseHolders(ctx, result.Index)
 	}
-	if err != nil || c.state.GetClusterVersion() < model.Version060 {
+	if err != nil {
 		return err
 	}
 	return c.fenceShards(ctx, tenant, result.Index)

@@ -203,10 +203,6 @@ func (c *catalogAccess) ConfirmRedaction(ctx context.Context, shard model.ShardI
 	if c.hasAcknowledgedState() {
 		return nil
 	}
-	// The saved version of a node without the catalog can precede a finalization.
-	if c.state.GetCluster().ID != 0 && c.state.GetClusterVersion() < model.Version060 {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
 	revisions, err := c.pollShardRevisions(ctx, shard)

@@ -30,22 +30,8 @@ func (c *reporter) ReportAcceptance(tenant string, signal model.Signal) {
 // exceeds the first backoff.
 func (c *reporter) ReportRefusal(tenant string, signal model.Signal, retryAfter time.Duration) {
 	key, now := catalog.RefusalKey{Tenant: tenant, Signal: signal}, time.Now()
-	key.IsRare = c.batches.addBatch(now, key, true) < catalog.MaxRareRefusalShare && c.state.GetClusterVersion() >= model.Version050
+	key.IsRare = c.batches.addBatch(now, key, true) < catalog.MaxRareRefusalShare
 	c.refusals.addKeys(now.Add(max(min(retryAfter, maxReportedRetryAfter)-catalog.MaxFirstBackoff, 0)), key)
-}
-
-// refusedBatch is a batch without a fingerprint, which a leader of release 0.4.0 takes for a retry of any earlier one.
-type refusedBatch struct {
-	Key catalog.RefusalKey `cbor:"1,keyasint"`
-}
-
-func (c *reporter) addRefusals(message *heartbeat) {
-	message.Refusals = c.refusals.listKeys()
-	if c.state.GetClusterVersion() < model.Version050 {
-		for _, key := range message.Refusals {
-			message.RefusedBatches = append(message.RefusedBatches, refusedBatch{key})
-		}
-	}
 }
 
 func (s *refusalSet) addKeys(lastTime time.Time, keys ...catalog.RefusalKey) {

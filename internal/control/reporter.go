@@ -27,7 +27,7 @@ func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTim
 	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
 	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
 	message.CoreCount = runtime.GOMAXPROCS(0)
-	c.addRefusals(&message)
+	message.Refusals = c.refusals.listKeys()
 	if c.HasOtherRetention() {
 		message.Retention = new(c.getConfiguredRetention())
 	}

@@ -33,7 +33,7 @@ func (c *catalogAccess) RevokeToken(ctx context.Context, token catalog.RevokedTo
 // WaitForRevokedTokens returns once State has every token for which RevokeToken has returned nil on any node. It needs
 // the catalog only if this node lacks one, or reaches no majority of any shard.
 func (c *membership) WaitForRevokedTokens(ctx context.Context) error {
-	if c.hasAcknowledgedState() || c.IsRegistered() && (c.state.GetClusterVersion() < model.Version060 || c.hasFencedRevocations(ctx)) {
+	if c.hasAcknowledgedState() || c.IsRegistered() && c.hasFencedRevocations(ctx) {
 		return nil
 	}
 	return c.confirmState(ctx)

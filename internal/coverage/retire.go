@@ -38,9 +38,7 @@ func (s *Service) Retire(ctx context.Context, tenant, name string) (client.Retir
 	tick := progress.ToTick(snapshot.Epoch.LeaseTime)
 	command := shard.Command{
 		Tenant: tenant, RetiredSource: name, RetiredDelivery: max(progress.ToTick(s.options.Catalog.State().GetLeaseTime()), 1),
-	}
-	if s.options.Catalog.State().GetClusterVersion() >= model.Version060 {
-		command.EndTime = snapshot.Epoch.SealedAt
+		EndTime: snapshot.Epoch.SealedAt,
 	}
 	for _, origin := range page.Origins {
 		if origin.WatermarkKind == getWatermarkKind(true) {

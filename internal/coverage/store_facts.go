@@ -14,11 +14,7 @@ import (
 func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progress.Fact) error {
 	const commitConcurrency = 16
 	state := s.options.Catalog.State()
-	snapshot, err := s.options.Catalog.ResolveSnapshot(ctx, tenant, "") // It confirms the cluster version too.
-	if version := state.GetClusterVersion(); err == nil && version < model.Version050 {
-		return model.Errorf(model.CodeConflict, "lifecycle facts need cluster_version=%d, but it is %d; "+
-			"run `epochstore admin finalize-upgrade`", model.Version050, version)
-	}
+	snapshot, err := s.options.Catalog.ResolveSnapshot(ctx, tenant, "")
 	if err != nil || len(facts) == 0 {
 		return err
 	}
@@ -33,11 +29,9 @@ func (s *Service) StoreFacts(ctx context.Context, tenant string, facts []progres
 	commands := []shard.Command{{Transfers: []shard.Transfer{{Tenant: tenant, Signal: model.Metrics, Origins: builder.Finish()}}}}
 	positions := []model.LogPosition{{Shard: shard.LocateFacts(tenant, state.GetInitialShardCount())}}
 	for name, endTime := range endTimes { // An open stream stays in its table for longer than a fact.
-		command := shard.Command{Tenant: tenant, RetiredSource: name, RetiredDelivery: tick}
-		if state.GetClusterVersion() >= model.Version060 {
-			command.EndTime, command.IsLifecycleFact = endTime, true
-		}
-		commands = append(commands, command)
+		commands = append(commands, shard.Command{
+			Tenant: tenant, RetiredSource: name, RetiredDelivery: tick, EndTime: endTime, IsLifecycleFact: true,
+		})
 		positions = append(positions, model.LogPosition{Shard: shard.LocateSource(state, tenant, name).Shard})
 	}
 	err = admission.ForEach(ctx, len(commands), commitConcurrency, func(ctx context.Context, index int) (err error) {

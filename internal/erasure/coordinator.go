@@ -155,8 +155,7 @@ func (s *step) checkDeletion(ctx context.Context) error {
 		return err
 	}
 	if s.erasure.PartsDeletedAt == 0 {
-		// A node of an earlier release would take the step for the last one.
-		if err := s.checkReplacedParts(); err != nil || s.state.GetClusterVersion() < model.Version060 {
+		if err := s.checkReplacedParts(); err != nil {
 			return err
 		}
 		return s.runRemainingNodeSteps(ctx, callTimeout)

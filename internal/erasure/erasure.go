@@ -134,10 +134,6 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 	default:
 		err = s.options.Catalog.Sync(ctx)
 	}
-	if err == nil && s.state.GetClusterVersion() < model.Version050 {
-		err = model.Errorf(model.CodeConflict, "an erasure needs cluster_version=%d; upgrade all nodes and run "+
-			"`epochstore admin finalize-upgrade`", model.Version050)
-	}
 	if err == nil && s.state.GetNewestEpoch() == nil {
 		err = model.Errorf(model.CodeUnavailable, "the cluster has not sealed an epoch yet")
 	}
@@ -148,15 +144,12 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 		ID: record.ID, Selector: selector, SealedRules: sealRules(request.Rules, record.Key),
 		RevokesSnapshots: request.RevokesSnapshots, StartedAt: s.state.GetNewestEpoch().SealedAt,
 	}
-	if s.state.GetClusterVersion() >= model.Version060 {
-		erasure.RuleDigest = computeRuleDigest(request.Rules)
-		erasure.HasMatchRules = slices.ContainsFunc(request.Rules, func(rule redact.Rule) bool { return rule.Attribute == "" })
-		erasure.LacksLabelScan = slices.ContainsFunc(s.options.ListRuleLabels(selector.Tenant),
-			func(rule redact.RuleLabels) bool { return len(rule.Derivations) > 0 })
-	}
+	erasure.RuleDigest = computeRuleDigest(request.Rules)
+	erasure.HasMatchRules = slices.ContainsFunc(request.Rules, func(rule redact.Rule) bool { return rule.Attribute == "" })
+	erasure.LacksLabelScan = slices.ContainsFunc(s.options.ListRuleLabels(selector.Tenant),
+		func(rule redact.RuleLabels) bool { return len(rule.Derivations) > 0 })
 	for index, rule := range request.Rules {
 		switch {
-		case s.state.GetClusterVersion() < model.Version060:
 		case rule.Value != "":
 			erasure.UnmatchedRules |= 1 << index
 		case rule.Attribute != "":
@@ -165,7 +158,7 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 	}
 	// Without a limit, derived data loses every match, and needs no collected one.
 	erasure.HasOmittedMatches = selector.IsLimited() && erasure.HasMatchRules && s.state.HasUnfinishedMatches(&selector)
-	if masker.HasContextPattern() && s.state.GetClusterVersion() >= model.Version060 {
+	if masker.HasContextPattern() {
 		erasure.AttributeHashes = append(erasure.AttributeHashes, contextPatternHash)
 	}
 	return erasure, record, s.checkDividedSeries(ctx, erasure, record.Key)

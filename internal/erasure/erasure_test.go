@@ -3,7 +3,6 @@ package erasure
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -133,17 +132,6 @@ func TestErasureWithOmittedMatchesExaminesRuleStates(t *testing.T) {
 		if collector.HasKeptMatches != hasOmittedMatches {
 			t.Errorf("has_omitted_matches=%t gives has_kept_matches=%t", hasOmittedMatches, collector.HasKeptMatches)
 		}
-	}
-}
-
-func TestMatchesOfALimitedErasureFitTheCatalogBeforeFinalization(t *testing.T) {
-	const maxRuleValueCount = 256 // Of release 0.5.0. With more, the catalog sets HasOmittedValues.
-	var collector redact.ValueCollector
-	for index := range maxRuleValueCount + 1 {
-		collector.Values = append(collector.Values, redact.AttributeValue{Kind: redact.KindMatch, Text: fmt.Sprint("acct-", index)})
-	}
-	if sent := selectNewValues(collector, model.Version050); len(sent.Values) > maxRuleValueCount || sent.HasOmittedValues {
-		t.Errorf("value_count=%d exceeds limit=%d, so the erasure is incomplete", len(sent.Values), maxRuleValueCount)
 	}
 }
 

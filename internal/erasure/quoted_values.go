@@ -5,24 +5,8 @@ import (
 	"crypto/sha256"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/redact"
 )
-
-// selectNewValues returns what a catalog.MaskCommand needs of collector under the cluster version.
-func selectNewValues(collector redact.ValueCollector, version model.ClusterVersion) redact.ValueCollector {
-	if version >= model.Version060 {
-		return collector
-	}
-	// The catalog has one kind, and no use for matches. See redact.Scope.LacksMatches.
-	result := redact.ValueCollector{HasOmittedValues: collector.HasOmittedValues}
-	for _, value := range collector.Values {
-		if value.Kind == redact.KindValue {
-			result.Values = append(result.Values, value)
-		}
-	}
-	return result
-}
 
 // sealValues encrypts those of values that knownValues lacks. Equal ones get the same ID. Of a kind that has reached
 // its limit, one shows that this is exceeded.

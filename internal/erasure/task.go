@@ -160,7 +160,7 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 	} else {
 		rows, counts, err = s.maskSentRows(ctx, rows)
 	}
-	s.result.HasLongerAddresses = s.values.HasLongerAddresses && s.state.GetClusterVersion() >= model.Version060
+	s.result.HasLongerAddresses = s.values.HasLongerAddresses
 	s.result.IdentityRows += int64(counts.KeptIdentity)
 	if counts.Changed > 0 {
 		s.result.MatchedRows[info.Signal] += int64(counts.Changed)
@@ -205,13 +205,12 @@ func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {
 		return err
 	}
 	current, _ := s.state.GetErasure(s.Erasure.ID) // Without it, no value is known.
-	values := selectNewValues(s.values, s.state.GetClusterVersion())
 	err = s.options.Catalog.UpdateErasure(ctx, catalog.ErasureCommand{
 		ID: s.Erasure.ID, Step: s.Erasure.Step,
 		Mask: &catalog.MaskCommand{
 			Input: s.Part.ID, Output: output, MaskedRows: s.result.countMatchedRows(), ChangedRows: s.changedRows,
-			SealedValues:     sealValues(values.Values, current.SealedValues, record.Key),
-			HasOmittedValues: values.HasOmittedValues, HasOmittedMatches: values.HasOmittedMatches,
+			SealedValues:     sealValues(s.values.Values, current.SealedValues, record.Key),
+			HasOmittedValues: s.values.HasOmittedValues, HasOmittedMatches: s.values.HasOmittedMatches,
 			MatchedRules: s.values.MatchedRules & s.Erasure.UnmatchedRules,
 		},
 	})

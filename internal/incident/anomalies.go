@@ -68,7 +68,7 @@ func (s *Service) watchAnomalies(ctx context.Context, tenant string) {
 	var alerts anomalyAlerts
 	delivery := s.options.Ruler.NewDelivery(tenant, s.AnnotateAlerts)
 	for admission.Sleep(ctx, min(s.options.Config.Rules.EvaluationInterval, maxAnomalyInterval)) == nil {
-		if !s.isOwner(tenant) || !s.isSupported() {
+		if !s.isOwner(tenant) {
 			alerts = nil
 		} else if alerts == nil {
 			alerts = s.getStore(tenant).loadAnomalyAlerts(ctx)

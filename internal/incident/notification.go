@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
-	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/ruler"
 )
@@ -195,19 +193,11 @@ func (s *Service) ReceiveWebhook(ctx context.Context, tenant string, webhook Web
 	if webhook.ServiceLabel != "" {
 		names = []string{webhook.ServiceLabel}
 	}
-	isSupported, err := s.confirmSupport(ctx, tenant)
-	if err != nil {
-		return receipt, err
-	}
 	observations, err := s.convertAlerts(ctx, tenant, filterWebhookAlerts(webhook.Alerts, tenant), names)
 	if err != nil {
 		return receipt, err
 	}
 	slices.SortStableFunc(observations, func(a, b observation) int { return strings.Compare(a.Service, b.Service) })
-	if !isSupported {
-		receipt.Investigations, err = s.investigateServices(ctx, tenant, observations, webhook.BaselineOffset)
-		return receipt, err
-	}
 	response, err := notifyMethod.call(ctx, s, tenant, notifyRequest{observations, webhook.BaselineOffset, auth.GetKeyID(ctx), true})
 	isListed := map[string]bool{}
 	for index := 0; index < len(response.IDs) && err == nil; index++ {
@@ -226,28 +216,6 @@ func (s *Service) ReceiveWebhook(ctx context.Context, tenant string, webhook Web
 		}
 	}
 	return receipt, err
-}
-
-// investigateServices serves a webhook before the upgrade to incidents is finalized.
-func (s *Service) investigateServices(
-	ctx context.Context, tenant string, observations []observation, baselineOffset string,
-) ([]json.RawMessage, error) {
-	namesByService := map[string][]string{}
-	for _, source := range observations {
-		if source.EndsAt.IsZero() {
-			namesByService[source.Service] = append(namesByService[source.Service], source.Name)
-		}
-	}
-	if len(namesByService) > maxOpenedCount {
-		namesByService = map[string][]string{"": slices.Concat(slices.Collect(maps.Values(namesByService))...)}
-	}
-	services, reports := slices.Sorted(maps.Keys(namesByService)), make([]json.RawMessage, len(namesByService))
-	return reports, admission.ForEach(ctx, len(services), len(services), func(ctx context.Context, index int) (err error) {
-		reports[index], err = s.options.Investigations.Investigate(ctx, tenant, investigate.Request{
-			Service: services[index], Alerts: listDistinct(namesByService[services[index]]), BaselineOffset: baselineOffset,
-		})
-		return err
-	})
 }
 
 const maxSummaryLength, maxQueryLength = 500, 2000

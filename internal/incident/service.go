@@ -86,16 +86,6 @@ func (s *Service) isOwner(tenant string) bool {
 	return s.getOwner(tenant).ID == s.options.Control.Self().ID
 }
 
-func (s *Service) isSupported() bool {
-	return s.options.Control.State().GetClusterVersion() >= model.Version050
-}
-
-// confirmSupport is isSupported once this node's catalog is current. That of a starting node has no cluster version.
-func (s *Service) confirmSupport(ctx context.Context, tenant string) (isSupported bool, _ error) {
-	_, err := s.options.Control.ResolveSnapshot(ctx, tenant, "")
-	return s.isSupported(), err
-}
-
 func (s *Service) getStore(tenant string) *tenantStore {
 	s.storesMutex.Lock()
 	defer s.storesMutex.Unlock()
@@ -159,10 +149,9 @@ func (m method[Request, Response]) register(s *Service) {
 }
 
 func (m method[Request, Response]) call(ctx context.Context, s *Service, tenant string, request Request) (response Response, _ error) {
-	if isSupported, err := s.confirmSupport(ctx, tenant); err != nil {
+	// The owner follows from the catalog, which this makes current.
+	if _, err := s.options.Control.ResolveSnapshot(ctx, tenant, ""); err != nil {
 		return response, err
-	} else if !isSupported {
-		return response, model.Errorf(model.CodeConflict, "incidents need `epochstore admin finalize-upgrade`")
 	}
 	if s.isOwner(tenant) {
 		return m.serve(s.getStore(tenant), ctx, request)

@@ -97,7 +97,8 @@ func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 		uint64(batch.JSONBytes))
 	isPrefix := strings.HasPrefix(batch.Metadata.Stream.Source, batch.FormerSource)
 	hasRedaction := batch.RedactionRevision != 0 || batch.SentDigest != shard.Digest{}
-	flags := uint64(wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0, !isPrefix, batch.sendsHash, hasRedaction))
+	const hasHash = true
+	flags := uint64(wire.EncodeFlags(batch.IsPredicted, batch.ReceiveTime != 0, !isPrefix, hasHash, hasRedaction))
 	if isPrefix {
 		flags |= uint64(len(batch.FormerSource)) << formerSourceShift
 	}
@@ -107,9 +108,7 @@ func appendRoutedBatch(buffer []byte, batch *routedBatch) []byte {
 	if !isPrefix {
 		buffer = wire.AppendBytes(buffer, batch.FormerSource)
 	}
-	if batch.sendsHash {
-		buffer = binary.LittleEndian.AppendUint64(buffer, batch.Hash)
-	}
+	buffer = binary.LittleEndian.AppendUint64(buffer, batch.Hash)
 	if hasRedaction {
 		buffer = append(binary.AppendUvarint(buffer, batch.RedactionRevision), batch.SentDigest[:]...)
 	}
@@ -131,10 +130,7 @@ func decodeRoutedBatch(data []byte) (*routedBatch, error) {
 	if flags&4 != 0 {
 		batch.FormerSource = string(reader.ReadBytes())
 	}
-	// A sender without the hash knows only the initial shards, none of which keeps math.MaxUint64 in a split.
-	if batch.Hash = math.MaxUint64; flags&8 != 0 {
-		batch.Hash = reader.ReadUint64()
-	}
+	batch.Hash = reader.ReadUint64()
 	if flags&16 != 0 {
 		batch.RedactionRevision = reader.ReadUvarint()
 		copy(batch.SentDigest[:], reader.ReadFixed(len(batch.SentDigest)))

@@ -119,7 +119,6 @@ func (s *Service) decode(
 		payload.Options.ReceiveTime = min(payload.Options.ReceiveTime, agentTime)
 	}
 	payload.Options.Reserve, payload.Options.MaxDecodedBytes = ticket.Reserve, s.getMaxDecodedBytes()
-	var isMoved bool
 	err = s.decompress(ctx, ticket, incomingBatch, nil, func(decompressedData []byte) error {
 		identifyingBytes := otlp.GetIdentifyingBytes(decompressedData)
 		if err := incomingBatch.verifyRoute(identifyingBytes); err != nil {
@@ -146,16 +145,9 @@ func (s *Service) decode(
 			s.rowRates.charge(stream.Tenant, stream.Signal, batch.Counts.RecordCount)
 			s.setRoutes(batch, incomingBatch, identifyingBytes)
 			batch.RefusalIfNew = cmp.Or(batch.RefusalIfNew, incomingBatch.checkFirstBatch(decompressedData))
-			isMoved = incomingBatch.isMovedToUnnamedStream(decompressedData)
 		}
 		return err
 	})
-	if isMoved {
-		if err := s.checkUnnamedStream(ctx, incomingBatch, batch); err != nil {
-			batch.Discard()
-			return nil, err
-		}
-	}
 	if err == nil && (!canReject && batch.Counts.RejectedCount > 0 || s.hasExpired(stream, batch, replicatedTime)) {
 		batch.Discard()
 		return nil, errNoReplicatedClock
@@ -185,7 +177,7 @@ func (s *Service) consumeRates(batch *routedBatch, payloadBytes int) error {
 func (s *Service) getDecodeOptions(stream *model.StreamKey, format otlp.Format, replicatedTime int64) otlp.Options {
 	tenant, now := s.getTenant(stream.Tenant), time.Now().UnixNano()
 	options := otlp.Options{
-		Format: format, Version: otlp.SelectVersion(s.options.Catalog.GetClusterVersion()),
+		Format: format, Version: otlp.Version,
 		ReceiveTime: s.options.Clock.GetTime().UnixNano(), ChecksSignal: true,
 		MaxTime: max(s.options.Clock.GetUpperBound(), replicatedTime) + int64(maxClockSkew),
 		Limits:  otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},

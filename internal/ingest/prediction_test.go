@@ -14,7 +14,7 @@ import (
 )
 
 func TestLeaderRefusesThePredictedRouteOfAGatewayOnly(t *testing.T) {
-	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version040, false)})
+	service := NewService(Options{Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.MaxClusterVersion, false)})
 	logs := plog.NewLogs()
 	for range 2 {
 		group := logs.ResourceLogs().AppendEmpty()
@@ -27,10 +27,9 @@ func TestLeaderRefusesThePredictedRouteOfAGatewayOnly(t *testing.T) {
 	}
 	body := zstd.EncodeTo(zstd.EncodeTo(nil, payload[:minSpreadBytes/2]), payload[minSpreadBytes/2:]) // The first frame is small.
 	for source, expected := range map[string]error{"host": nil, "gateway": errMispredictedRoute} {
-		batch, err := service.route(t.Context(), &Request{
-			Tenant: "tenant", Signal: model.Logs, Source: source,
-			Encoding: otlp.EncodingZstd, Body: body,
-		}, true)
+		request := &Request{Tenant: "tenant", Signal: model.Logs, Source: source, Encoding: otlp.EncodingZstd, Body: body}
+		service.spreadHints.addSource(request)
+		batch, err := service.route(t.Context(), request, true)
 		if err != nil || !batch.IsPredicted {
 			t.Fatalf("source=%q has no predicted route: error=%v", source, err)
 		}

@@ -58,8 +58,7 @@ type routedBatch struct {
 
 	// These are known only to the receiving node.
 	unreadRecords     otlp.UnreadRecords
-	spreadsSource     bool // The large batches of the named source are spread.
-	sendsHash         bool
+	spreadsSource     bool   // The large batches of the named source are spread.
 	hasUnknownOutcome bool   // A delivery can have stored the batch.
 	session           string // Request.Session.
 	initialShardCount int
@@ -138,11 +137,8 @@ func (s *Service) route(ctx context.Context, request *Request, canPredict bool) 
 		FormerSource: request.FormerSource, ReceiveTime: request.ReceiveTime,
 		session: request.Session, initialShardCount: shardCount,
 	}
-	batch.sendsHash = state.GetClusterVersion() >= model.Version050
-	if batch.sendsHash {
-		batch.SentDigest = request.SentDigest
-	}
-	batch.spreadsSource = batch.canSpread() && (!batch.sendsHash || canPredict && s.spreadHints.hasLease(request))
+	batch.SentDigest = request.SentDigest
+	batch.spreadsSource = batch.canSpread() && canPredict && s.spreadHints.hasLease(request)
 	needsConversion := request.Syntax != otlp.SyntaxProtobuf
 	needsPayload := needsConversion || request.Source == "" || batch.isCompressible()
 	isPredictable := request.Source == "" && !needsConversion && batch.Encoding != otlp.EncodingIdentity
@@ -270,11 +266,6 @@ func (s *Service) inspectPayload(ctx context.Context, batch *routedBatch, syntax
 			payload, err = syntax.Convert(stream.Signal, payload, ticket.Reserve, &batch.unreadRecords)
 			if err != nil {
 				return err
-			}
-			// A leader of 0.4.0 digests all bytes, and one of 0.5.0 counts both forms of a Loki push toward the tenant's rate.
-			if version := s.options.Catalog.GetClusterVersion(); version < model.Version050 ||
-				version < model.Version060 && syntax != otlp.SyntaxJSON {
-				payload = otlp.GetIdentifyingBytes(payload)
 			}
 			batch.Encoding, batch.Body = otlp.EncodingIdentity, payload
 		}

@@ -194,7 +194,12 @@ func TestUnspreadRetryIsLookedUpWhereRelease040SpreadIt(t *testing.T) {
 	}
 	payload, upgradedService := encodeLargeLogs("a", "b"), newService(model.Version040, true)
 	request := Request{Source: "gateway", Body: payload}
-	original := findFinalRoute(t, newService(model.Version040, false), request, payload)
+	formerService := newService(model.Version040, false)
+	formerService.spreadHints.addSource(&request) // Release 0.4.0 needed no lease.
+	original, err := formerService.route(t.Context(), &request, true)
+	if err != nil {
+		t.Fatal(err)
+	}
 	retry := findFinalRoute(t, upgradedService, request, payload)
 	if !original.Metadata.IsShared || retry.Metadata.IsShared {
 		t.Fatalf("original=%+v retry=%+v, expected only the first to be spread", original.Metadata, retry.Metadata)
@@ -266,19 +271,6 @@ func TestRetryIsLookedUpUnderTheSourceOfRelease020(t *testing.T) {
 		route := service.findFormerRoute(findFinalRoute(t, service, request, payload), payload, 1)
 		if route == nil || route.Source != expected {
 			t.Errorf("former_route=%v, expected source=%q", route, expected)
-		}
-	}
-	newClusterService := NewService(Options{
-		Transport: rpctest.NewTransport(t, 1), Catalog: newCatalog(t, model.Version040, false),
-	})
-	for index, testCase := range []struct {
-		service  *Service
-		payload  []byte
-		expected bool
-	}{{service, payload, true}, {service, encodeLargeLogs("a"), false}, {newClusterService, payload, false}} {
-		batch := findFinalRoute(t, testCase.service, Request{Sequence: 2, Body: testCase.payload}, testCase.payload)
-		if actual, err := testCase.service.hasFormerUnnamedStream(t.Context(), batch); actual != testCase.expected {
-			t.Errorf("case_index=%d: has_former_stream=%t error=%v, expected %t", index, actual, err, testCase.expected)
 		}
 	}
 }

@@ -267,7 +267,7 @@ func (s *Service) routeAndDeliver(ctx context.Context, request *Request) (Result
 		s.spreadHints.addSource(request)
 	}
 	if lacksFirstBatch(batch, err) {
-		result, err = s.continueUnnamedStream(ctx, batch, err)
+		return Result{}, explainMissingFirstBatch(batch, err)
 	}
 	if err == nil {
 		s.addUnreadRecords(&result, batch)

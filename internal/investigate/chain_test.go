@@ -1,7 +1,6 @@
 package investigate
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -28,16 +27,13 @@ func TestChainCountsFailedRequestsUnderHeadSampling(t *testing.T) {
 		expectedBasis, traceState string
 		hasMetrics, hasRelease    bool
 		expectedShare             float64 // Of the requests that have failed.
-		version                   model.ClusterVersion
 	}{
-		{client.BasisCounter, "", true, true, 1, model.Version060},
-		{client.BasisWeightedSpans, "ot=th:c", false, true, 1, model.Version060},
-		{client.BasisSpans, "", false, false, 0.25, model.Version060},
-		{client.BasisCounter, "", true, true, 1, model.Version050},
-		{client.BasisSpans, "ot=th:c", false, true, 0.25, model.Version050}, // Nodes of 0.5.0 cannot sum sampling weights.
+		{client.BasisCounter, "", true, true, 1},
+		{client.BasisWeightedSpans, "ot=th:c", false, true, 1},
+		{client.BasisSpans, "", false, false, 0.25},
 	}
 	for _, testCase := range testCases {
-		t.Run(fmt.Sprintf("%s at version=%d", testCase.expectedBasis, testCase.version), func(t *testing.T) {
+		t.Run(testCase.expectedBasis, func(t *testing.T) {
 			t.Parallel()
 			fleet := testFleet{
 				instrumentation: peerNames, window: 10 * time.Minute,
@@ -68,7 +64,6 @@ func TestChainCountsFailedRequestsUnderHeadSampling(t *testing.T) {
 				fleet.rows[model.Metrics] = nil
 			}
 			snapshot := fleet.getSnapshot()
-			snapshot.Epoch.ClusterVersion = testCase.version
 			result, err := fleet.newEngine(math.MaxInt32).Analyze(t.Context(), snapshot, fleet.newRequest("storefront"))
 			if err != nil || len(result.Causes) != 1 {
 				t.Fatalf("Analyze() = %+v, %v, expected one cause", result, err)

@@ -40,10 +40,7 @@ func (a *reportStage) buildAnalysis(
 func (a *reportStage) collectEvidence(
 	ctx context.Context, diagnoses []*attribution.Diagnosis, windows callgraph.Windows,
 ) ([]*report.CausePlan, error) {
-	isUpgraded := a.snapshot.Epoch.ClusterVersion >= model.Version050
-	options := report.PlanOptions{Windows: windows, CanQueryEvents: isUpgraded, CanQueryOutcomes: isUpgraded}
-	options.CanQueryExactCounts = a.snapshot.Epoch.ClusterVersion >= model.Version060
-	options.ListsExplained = len(a.request.Alerts) > 0
+	options := report.PlanOptions{Windows: windows, ListsExplained: len(a.request.Alerts) > 0}
 	plans := make([]*report.CausePlan, len(diagnoses))
 	for index, diagnosis := range diagnoses {
 		plans[index] = report.PlanCause(a.scope, diagnosis, options, index < detailedCauseCount)

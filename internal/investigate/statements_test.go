@@ -13,7 +13,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -131,7 +130,6 @@ func TestAnalyzeGivesEvidenceForAFlagInSpanEvents(t *testing.T) {
 				span["extra"] = encodeFlagEvent(t, "risk_model", variant)
 			}
 			snapshot := getTelemetrySnapshot()
-			snapshot.Epoch.ClusterVersion = model.Version050
 			result, err := data.newEngine().Analyze(t.Context(), snapshot, Request{})
 			if err != nil {
 				t.Fatal(err)

@@ -40,7 +40,7 @@ func compareTimes(a, b sample) int {
 	return cmp.Or(cmp.Compare(a.timeNanos, b.timeNanos), cmp.Compare(a.ordinal, b.ordinal), compareValues(a, b))
 }
 
-func getReduction(aggregation *syntax.RangeAggregation, readRules rules) reduction {
+func getReduction(aggregation *syntax.RangeAggregation) reduction {
 	switch aggregation.Function {
 	case "count_over_time", "absent_over_time":
 		return reduction{}
@@ -49,9 +49,9 @@ func getReduction(aggregation *syntax.RangeAggregation, readRules rules) reducti
 	case "max_over_time":
 		return reduction{compare: func(a, b sample) int { return compareValues(b, a) }}
 	case "first_over_time":
-		return reduction{compare: compareTimes, hasOrdinal: readRules.OrdersSamples}
+		return reduction{compare: compareTimes, hasOrdinal: true}
 	case "last_over_time":
-		return reduction{compare: func(a, b sample) int { return compareTimes(b, a) }, hasOrdinal: readRules.OrdersSamples}
+		return reduction{compare: func(a, b sample) int { return compareTimes(b, a) }, hasOrdinal: true}
 	case "quantile_over_time":
 		return reduction{hasHistogram: true}
 	case "stddev_over_time", "stdvar_over_time":

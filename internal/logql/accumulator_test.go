@@ -10,7 +10,7 @@ import (
 func TestExtremesIgnoreNaN(t *testing.T) {
 	for function, expected := range map[string]float64{"min_over_time": 1, "max_over_time": 2} {
 		aggregation := &syntax.RangeAggregation{Function: function}
-		extreme, result := getReduction(aggregation, rules{}), accumulator{}
+		extreme, result := getReduction(aggregation), accumulator{}
 		for _, value := range []float64{math.NaN(), 2, 1, math.NaN()} {
 			result.add(&extreme, sample{value: value})
 		}

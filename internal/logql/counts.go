@@ -104,7 +104,7 @@ func (e *Engine) aggregateCounts(
 
 func (p *program) addCounts(t *table, counting *pipeline, service string, counts []query.Count) {
 	stream := []Label{{Name: labelService, Value: service}}
-	if !p.matchStream(p.log.Matchers, stream) {
+	if !matchStream(p.log.Matchers, stream) {
 		return
 	}
 	var labelSet []byte

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/query/querytest"
 	"github.com/epochstore/epochstore/internal/query/scan/scantest"
@@ -25,18 +24,6 @@ func checkQuery(t *testing.T, logLines, text, expected string) error {
 		return fmt.Errorf("%s = %q, expected %q", text, actual, expected)
 	}
 	return nil
-}
-
-func TestPushedUnknownServiceIsNotMatchedUnderAnEarlierEpoch(t *testing.T) {
-	queries := querytest.NewStoreEngine(storeLines(t, "1 service=cart resource.service_name=unknown_service | line")["memtable"])
-	engine, epoch := NewEngine(queries, promquery.NewEngine(queries, promquery.Options{})), *scantest.Epoch
-	for version, expectedCount := range map[model.ClusterVersion]int{model.Version050: 1, model.Version060: 0} {
-		epoch.ClusterVersion = version
-		lines, err := runQuery(t.Context(), engine, &epoch, `{service_name!="unknown_service", service_name_extracted=~".+"}`)
-		if err != nil || len(lines) != expectedCount {
-			t.Errorf("cluster_version=%d has lines=%q and error=%v, expected %d", version, lines, err, expectedCount)
-		}
-	}
 }
 
 func TestPushedUnknownServiceKeepsItsLabel(t *testing.T) {

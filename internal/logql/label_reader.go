@@ -15,12 +15,11 @@ type LabelReader struct {
 	reader   *lineReader
 }
 
-// NewLabelReader returns a reader with the rules of the newest cluster version. The caller must close it.
+// NewLabelReader returns a reader, which the caller must close.
 func NewLabelReader(ctx context.Context, source *syntax.LogQuery, rows *block.Block) (*LabelReader, error) {
 	// No query engine has filtered rows, so each filter must be a stage, as it is after a change of the line.
 	p := &pipeline{ctx: ctx, changesText: true, changesLabels: true, demand: demand{
 		names: map[string]bool{}, needsText: true, needsStream: true, needsMetadata: true, needsParsed: true,
-		rules: rules{HasEventNames: true, KeepsSentLabels: true, ParsesInvalidJSON: true, HasScopeLabels: true},
 	}}
 	for _, parsedStage := range source.Stages {
 		if err := p.addStage(parsedStage); err != nil {
@@ -35,7 +34,7 @@ func NewLabelReader(ctx context.Context, source *syntax.LogQuery, rows *block.Bl
 func (r *LabelReader) ReadLabels(row int, appliesFilters bool) (labels map[string]string, err error) {
 	defer admission.RecoverPanic(&err)
 	current := r.reader.readLine(row)
-	if appliesFilters && (!r.pipeline.demand.matchStream(r.source.Matchers, current.stream) || !r.pipeline.process(current)) {
+	if appliesFilters && (!matchStream(r.source.Matchers, current.stream) || !r.pipeline.process(current)) {
 		return labels, nil
 	}
 	for index := 0; !appliesFilters && index < len(r.pipeline.stages); index++ {

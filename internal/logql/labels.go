@@ -185,24 +185,11 @@ func bindLevel(source *block.Block) func(row int) string {
 const streamCacheBytes = 32 << 20
 
 var (
-	streamLabels = block.NewParseCache(streamCacheBytes, func(origin []byte) []Label {
-		return buildStreamLabels(origin, true)
-	})
-	renamedStreamLabels = block.NewParseCache(streamCacheBytes, func(origin []byte) []Label {
-		return buildStreamLabels(origin, false)
-	})
+	streamLabels = block.NewParseCache(streamCacheBytes, buildStreamLabels)
 )
 
-// getStreamLabels returns the labels of an encoded origin, sorted by name.
-func (r rules) getStreamLabels(origin []byte) []Label {
-	if r.KeepsSentLabels {
-		return streamLabels.Get(origin)
-	}
-	return renamedStreamLabels.Get(origin)
-}
-
 // buildStreamLabels omits an attribute whose label an earlier one has, if the value is the same.
-func buildStreamLabels(data []byte, keepsFieldNames bool) []Label {
+func buildStreamLabels(data []byte) []Label {
 	origin := block.ParseOrigin(data)
 	values := map[string]string{labelService: origin.Service}
 	hiddenKeys := []string{semconv.ServiceName} // origin.Service stands for it.
@@ -218,7 +205,7 @@ func buildStreamLabels(data []byte, keepsFieldNames bool) []Label {
 		visitAttribute(normalizeName(attribute.Key), attribute.Value, func(name, value string) {
 			name = findUnusedName(name, func(name string) bool {
 				otherValue, exists := values[name]
-				return !keepsFieldNames && isRecordField(name) || exists && otherValue != value
+				return exists && otherValue != value
 			})
 			if _, exists := values[name]; !exists && name != "" {
 				values[name] = value

@@ -11,7 +11,7 @@ import (
 
 // ListLineFilters returns the line filters of source that a native query can express.
 func ListLineFilters(ctx context.Context, source *syntax.LogQuery) (filters []query.Filter) {
-	compiled, err := compilePipeline(ctx, source, rules{})
+	compiled, err := compilePipeline(ctx, source)
 	if err != nil {
 		return nil
 	}

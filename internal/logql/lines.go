@@ -25,7 +25,6 @@ type demand struct {
 	hasLaterNames bool
 	// The other labels that it needs, by category.
 	needsStream, needsMetadata, needsParsed bool
-	rules
 }
 
 func (d *demand) isNamed(name string) bool { return d.names[name] }
@@ -49,7 +48,7 @@ func (d *demand) appendStreamLabels(labels []Label, origin []byte) []Label {
 		}
 		return labels
 	}
-	for _, label := range d.getStreamLabels(origin) {
+	for _, label := range streamLabels.Get(origin) {
 		if d.needsStream || d.isNamed(label.Name) {
 			labels = append(labels, label)
 		}
@@ -59,7 +58,7 @@ func (d *demand) appendStreamLabels(labels []Label, origin []byte) []Label {
 
 // appendScopeLabels appends the version and attributes of the scope of an encoded origin that d needs.
 func (d *demand) appendScopeLabels(labels []Label, origin []byte) []Label {
-	if !d.HasScopeLabels || !d.needsMetadata && !d.namesAttribute {
+	if !d.needsMetadata && !d.namesAttribute {
 		return labels
 	}
 	addLabel := func(name, value string) {
@@ -77,7 +76,7 @@ func (d *demand) appendScopeLabels(labels []Label, origin []byte) []Label {
 
 // canNameStreamLabel reports whether an attribute of an encoded origin can have the name of a record field in d.
 func (d *demand) canNameStreamLabel(origin []byte) bool {
-	return d.KeepsSentLabels && slices.ContainsFunc(recordFields, func(field recordField) bool {
+	return slices.ContainsFunc(recordFields, func(field recordField) bool {
 		firstWord, _, _ := strings.Cut(field.name, "_")
 		return d.isNamed(field.name) && bytes.Contains(origin, []byte(firstWord))
 	})
@@ -100,7 +99,7 @@ func (d *demand) listColumns() []string {
 			columns = append(columns, field.columns...)
 		}
 	}
-	if d.HasEventNames && d.isNamed(labelEventName) {
+	if d.isNamed(labelEventName) {
 		columns = append(columns, block.ColumnExtra)
 	}
 	for name := range d.names {
@@ -222,7 +221,7 @@ func newLineReader(ctx context.Context, source *block.Block, fieldDemand *demand
 			r.fields = append(r.fields, boundField{field.name, field.bind(source)})
 		}
 	}
-	if fieldDemand.HasEventNames && (fieldDemand.needsMetadata || fieldDemand.isNamed(labelEventName)) {
+	if fieldDemand.needsMetadata || fieldDemand.isNamed(labelEventName) {
 		r.extras = source.FindColumn(block.ColumnExtra, block.Bytes)
 	}
 	columns := source.GetAttributeColumns()
@@ -295,7 +294,7 @@ func (r *lineReader) addAttribute(name, value string) {
 	if !r.demand.needsMetadata && !r.demand.isNamed(name) {
 		return
 	}
-	if r.demand.KeepsSentLabels && (name == labelTraceID || name == block.ColumnSpanID) {
+	if name == labelTraceID || name == block.ColumnSpanID {
 		index := findLabel(r.labels, name)
 		if index >= 0 && r.labels[index].Category == CategoryMetadata &&
 			strings.EqualFold(strings.TrimLeft(r.labels[index].Value, "0"), strings.TrimLeft(value, "0")) {

@@ -74,7 +74,7 @@ func convertJSONPath(path string) (string, error) {
 	return strings.Join(elements, "."), nil
 }
 
-func compileJSONParser(parser *syntax.JSONParser, parsesInvalid bool) (stage, error) {
+func compileJSONParser(parser *syntax.JSONParser) (stage, error) {
 	paths := make([]string, len(parser.Paths))
 	for index, extraction := range parser.Paths {
 		var err error
@@ -90,7 +90,7 @@ func compileJSONParser(parser *syntax.JSONParser, parsesInvalid bool) (stage, er
 		for index, path := range paths {
 			l.extractNamedLabel(parser.Paths[index].Name, formatJSONValue(object.Get(path)))
 		}
-	}, parsesInvalid), nil
+	}, true), nil
 }
 
 func withObject(extract func(*line, gjson.Result), parsesInvalid bool) stage {

@@ -63,7 +63,7 @@ func compileStages(t *testing.T, stages string) *pipeline {
 	if err != nil {
 		t.Fatal(err)
 	}
-	logPipeline, err := compilePipeline(t.Context(), p.log, rules{true, true, true, true, true})
+	logPipeline, err := compilePipeline(t.Context(), p.log)
 	if err != nil {
 		t.Fatal(err)
 	}

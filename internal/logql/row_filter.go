@@ -63,13 +63,13 @@ func (m *rowMemo[Value]) release() { m.evaluator.Release() }
 
 // newRowFilter returns query.Selector's FilterRows and FilterColumns for filters.
 func newRowFilter(
-	filters []*syntax.LabelFilter, readRules rules,
+	filters []*syntax.LabelFilter,
 ) (func(context.Context, *block.Block, []uint32) []uint32, []string) {
 	if len(filters) == 0 {
 		return nil, nil
 	}
 	// Label filters are safe for concurrent use.
-	logPipeline := &pipeline{demand: demand{names: map[string]bool{}, rules: readRules}}
+	logPipeline := &pipeline{demand: demand{names: map[string]bool{}}}
 	for _, filter := range filters {
 		logPipeline.stages = append(logPipeline.stages, logPipeline.compileLabelFilter(filter))
 	}
@@ -86,7 +86,7 @@ func (p *program) newBodyFilter(logPipeline *pipeline) *scan.BodyFilter {
 	filter := &scan.BodyFilter{
 		Columns: append(logPipeline.demand.listColumns(), block.ColumnOrigin), View: logPipeline.newView(),
 		FilterRows: func(ctx context.Context, source *block.Block, rows []uint32) ([]uint32, error) {
-			ownPipeline, err := compilePipeline(ctx, p.log, p.rules)
+			ownPipeline, err := compilePipeline(ctx, p.log)
 			if err != nil {
 				return nil, err
 			}

@@ -128,9 +128,6 @@ func compareNewestFirst(a, b *catalog.Part) int { return cmp.Compare(b.Times.End
 // runPass runs one update for each tenant that needs it, and reports whether any has changed an index.
 func (m *maintainer) runPass(ctx context.Context) (isChanged bool, err error) {
 	state := m.options.Catalog.State()
-	if state.GetClusterVersion() < model.Version050 {
-		return false, nil
-	}
 	nodes, isCheckDue, settled := state.ListNodes(), state.GetLeaseTime() >= m.nextCheck, map[string]int64{}
 	var updates []*update
 	m.entryCount = 0

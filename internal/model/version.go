@@ -16,7 +16,7 @@ const (
 
 // The range of versions at which this build can run.
 const (
-	MinClusterVersion = Version040
+	MinClusterVersion = Version060
 	MaxClusterVersion = Version070
 )
 

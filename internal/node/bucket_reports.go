@@ -68,7 +68,7 @@ func (n *node) reportLateBatches(cause error) {
 		return
 	}
 	command := n.control.DescribeLateBatches()
-	if len(command.LastTimes) == 0 || n.directory.identity.ClusterVersion < model.Version060 {
+	if len(command.LastTimes) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lateBatchesTimeout)

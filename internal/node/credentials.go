@@ -53,10 +53,6 @@ const revokeTokenMethod = "node.revoke_token"
 type tokenRevocations struct{ node *node }
 
 func (r tokenRevocations) RevokeToken(ctx context.Context, user openid.User) error {
-	// A stale catalog has an earlier version.
-	if err := r.node.control.Sync(ctx); err != nil || r.node.control.State().GetClusterVersion() < model.Version060 {
-		return err
-	}
 	expiresAt := min(user.TokenEndsAt.Unix(), math.MaxInt64/int64(time.Second)) * int64(time.Second)
 	return r.node.control.RevokeToken(ctx, catalog.RevokedToken{Digest: user.TokenDigest, ExpiresAt: expiresAt})
 }

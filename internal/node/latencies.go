@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/tier/placer"
 )
@@ -27,7 +26,7 @@ func (n *node) measureLatencies(ctx context.Context) {
 	defer probes.Wait()
 	probes.Go(func() {
 		for admission.Sleep(ctx, pingInterval) == nil {
-			if n.latencies.NeedsMorePolls() && n.control.State().GetClusterVersion() >= model.Version050 {
+			if n.latencies.NeedsMorePolls() {
 				probes.Go(func() { n.pingRandomPeer(ctx) })
 			}
 		}

@@ -13,18 +13,6 @@ import (
 // Version is the newest decoder version. It changes whenever a payload would decode to different rows.
 const Version = 5
 
-// SelectVersion returns the newest decoder version that every node of a cluster has.
-func SelectVersion(clusterVersion model.ClusterVersion) int {
-	switch {
-	case clusterVersion < model.Version050:
-		return 3
-	case clusterVersion < model.Version060:
-		return 4
-	default:
-		return Version
-	}
-}
-
 // MaxPayloadBytes is the limit on the size of a decompressed request.
 const MaxPayloadBytes = 64 << 20
 

@@ -1,10 +1,7 @@
 package otlp
 
 import (
-	"slices"
-
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -16,23 +13,6 @@ func DeriveSource(format Format, payload []byte) string {
 		return ""
 	}
 	return scanner.source
-}
-
-// LacksPrimaryHost reports whether a resource of an OTLP payload has none of semconv.PrimaryHostKeys.
-func LacksPrimaryHost(payload []byte) bool {
-	isPrimaryHost := func(attribute block.Attribute) bool {
-		return slices.Contains(semconv.PrimaryHostKeys, attribute.Key) && len(attribute.Value.AppendText(nil)) > 0
-	}
-	for request := wire.NewMessage(payload); request.Next(); {
-		if request.Tag != tagGroup {
-			continue
-		}
-		resource, _, _ := parseGroupHeader(request.Bytes())
-		if !slices.ContainsFunc(block.ParseAttributes(resource, 1), isPrimaryHost) {
-			return true
-		}
-	}
-	return false
 }
 
 // SourceScanner examines growing prefixes of one OTLP payload. The zero value is ready.

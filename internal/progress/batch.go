@@ -32,10 +32,8 @@ type Delivery struct {
 	Sender        Sender
 	IsClosed      bool
 	IsRemoteWrite bool
-	// CollectsFacts adds the facts that kube-state-metrics states. It needs metrics, and model.Version050.
+	// CollectsFacts adds the facts that kube-state-metrics states. It needs metrics.
 	CollectsFacts bool
-	// HasNamespaces sets Progress.Namespace and Fact.Namespace. It needs model.Version060.
-	HasNamespaces bool
 }
 
 // Collect returns the progress of each origin of one batch.
@@ -126,7 +124,7 @@ func newTargetEnd(origin []byte, markerTime int64, delivery *Delivery) Fact {
 func (b *Builder) findResource(origin []byte, delivery *Delivery) (_ *Progress, namespace Namespace) {
 	storedIdentity, identity := block.GetOriginIdentity(origin), block.ParseIdentity(block.GetOriginResource(origin))
 	// The series that describe another host have the resource of their exporter.
-	if delivery.HasNamespaces && bytes.Equal(identity.Host, storedIdentity.Host) {
+	if bytes.Equal(identity.Host, storedIdentity.Host) {
 		namespace = HashNamespace(identity.KubernetesNamespace)
 	}
 	identity.Service, identity.Host = nil, storedIdentity.Host

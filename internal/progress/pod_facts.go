@@ -45,9 +45,7 @@ func (b *Builder) addPodFacts(records *block.Records, delivery *Delivery) {
 		}
 		labels := parsePodLabels(point.Series)
 		fact := Fact{Name: labels.GetPod(), Kind: FactObservedEnded, Time: min(point.Time, delivery.MaxTime)}
-		if delivery.HasNamespaces {
-			fact.Namespace = HashNamespace(labels.GetNamespace())
-		}
+		fact.Namespace = HashNamespace(labels.GetNamespace())
 		switch labels.GetState(name, point.Value, point.IsStale) {
 		case semconv.PodStateUnknown:
 			continue

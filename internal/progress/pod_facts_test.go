@@ -38,21 +38,19 @@ func TestNamespacesOfFactsAndOrigins(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for hasNamespaces, expected := range map[bool]map[string]Namespace{
-		false: {"kube-state-metrics": 0, "ledger": 0, "ledger-0": 0},
-		true:  {"kube-state-metrics": HashNamespace([]byte("monitoring")), "ledger": 0, "ledger-0": HashNamespace([]byte("shop"))},
-	} {
-		actual := map[string]Namespace{}
-		for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime, CollectsFacts: true, HasNamespaces: hasNamespaces}).Origins() {
-			if fact, isFact := origin.GetFact(); !isFact {
-				actual[string(origin.Service)] = origin.Namespace
-			} else if fact.Kind == FactObserved {
-				actual[string(fact.Name)] = fact.Namespace
-			}
+	expected := map[string]Namespace{
+		"kube-state-metrics": HashNamespace([]byte("monitoring")), "ledger": 0, "ledger-0": HashNamespace([]byte("shop")),
+	}
+	actual := map[string]Namespace{}
+	for origin := range Collect(batch.Records, Delivery{MaxTime: testStartTime, CollectsFacts: true}).Origins() {
+		if fact, isFact := origin.GetFact(); !isFact {
+			actual[string(origin.Service)] = origin.Namespace
+		} else if fact.Kind == FactObserved {
+			actual[string(fact.Name)] = fact.Namespace
 		}
-		if !maps.Equal(actual, expected) {
-			t.Errorf("has_namespaces=%t gives namespaces=%v, expected %v", hasNamespaces, actual, expected)
-		}
+	}
+	if !maps.Equal(actual, expected) {
+		t.Errorf("namespaces=%v, expected %v", actual, expected)
 	}
 }
 

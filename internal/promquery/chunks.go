@@ -46,7 +46,6 @@ type chunkWriter struct {
 	encoded                   []byte
 	chunkCount                uint32
 	resources, scopes, series entryWriter
-	hasScopes                 bool
 	previousTimes             []int64
 	frames                    pack.FrameWriter
 	scratch                   []byte
@@ -79,9 +78,7 @@ func (s *selector) newChunkWriter(table *block.RunTable) *chunkWriter {
 	w := chunkWriters.Get().(*chunkWriter)
 	w.encoded, w.chunkCount, w.previousTimes = block.Resize(w.encoded, chunkCountBytes), 0, w.previousTimes[:0]
 	w.resources.initialize(&table.Resources, len(table.Runs))
-	if w.hasScopes = s.hasOptionalLabels; w.hasScopes {
-		w.scopes.initialize(&table.Scopes, len(table.Runs))
-	}
+	w.scopes.initialize(&table.Scopes, len(table.Runs))
 	w.series.initialize(&table.Series, len(table.Runs))
 	return w
 }
@@ -89,9 +86,7 @@ func (s *selector) newChunkWriter(table *block.RunTable) *chunkWriter {
 // addChunk appends a chunk of the output o of run. The times of a result's chunks are all empty, or none is.
 func (w *chunkWriter) addChunk(run block.SeriesRun, o *output, times []int64, payload []byte) {
 	data := w.series.appendEntry(w.resources.appendEntry(w.encoded, run.Resource), run.Series)
-	if w.hasScopes {
-		data = w.scopes.appendEntry(data, run.Scope)
-	}
+	data = w.scopes.appendEntry(data, run.Scope)
 	switch o.component { //nolint:exhaustive // Only these two have more than an index.
 	case componentTargetInfo:
 		data = append(data, 0)
@@ -135,8 +130,8 @@ func countChunks(partial []byte) int {
 
 // chunkParser reverses chunkWriter. It reuses its buffers.
 type chunkParser struct {
-	hasScopes, mergesReplicas bool
-	adder                     labelAdder
+	mergesReplicas bool
+	adder          labelAdder
 
 	targets  []*target
 	scopes   []*scope
@@ -144,14 +139,10 @@ type chunkParser struct {
 }
 
 func (r *Reader) newChunkParser() *chunkParser {
-	p := &chunkParser{
-		hasScopes: r.hasOptionalLabels(), mergesReplicas: !slices.ContainsFunc(r.namedLabels, semconv.IsReplicaLabel),
-	}
-	if p.hasScopes {
-		p.adder.names = slices.DeleteFunc(slices.Clone(r.namedLabels), func(name string) bool {
-			return name == nameLabel || slices.Contains(targetLabels, name)
-		})
-	}
+	p := &chunkParser{mergesReplicas: !slices.ContainsFunc(r.namedLabels, semconv.IsReplicaLabel)}
+	p.adder.names = slices.DeleteFunc(slices.Clone(r.namedLabels), func(name string) bool {
+		return name == nameLabel || slices.Contains(targetLabels, name)
+	})
 	return p
 }
 
@@ -164,10 +155,7 @@ func (p *chunkParser) parseChunks(chunks []chunk, partial []byte) error {
 	for index := range chunks {
 		origin, source := readEntry(&reader, &p.targets, targetCache),
 			readEntry(&reader, &p.families, familyCache)
-		chunkScope := emptyScope
-		if p.hasScopes {
-			chunkScope = readEntry(&reader, &p.scopes, scopeCache)
-		}
+		chunkScope := readEntry(&reader, &p.scopes, scopeCache)
 		outputNumber := reader.ReadUvarint()
 		if reader.Err() != nil || outputNumber > uint64(len(source.outputs)) {
 			reader.Fail()

@@ -136,9 +136,7 @@ func (p *digestPartition) selectSegments() (selected []segment, sampleCount int,
 				times.addSegment(current, p.startMillis, p.endMillis)
 			}
 		}
-		// A node of release 0.4.0 does not end a segment at a gap.
-		if hasSeveralStreams(segments) || selected != nil &&
-			(!p.reader.hasOptionalLabels() || !preferred.coversRange(times, p.startMillis, p.endMillis)) {
+		if hasSeveralStreams(segments) || selected != nil && !preferred.coversRange(times, p.startMillis, p.endMillis) {
 			return nil, 0, errUnsupported
 		}
 		if selected == nil {

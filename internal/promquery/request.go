@@ -43,9 +43,8 @@ type selectorArgument struct {
 	Matchers  []encodedMatcher
 	Reduction reduction
 	LabelName string // With reduceToLabelValues.
-	// HasOptionalLabels applies matchers to them, and gives each chunk a scope. Release 0.4.0 can do neither.
+	// HasOptionalLabels is always true. Without it, a node of release 0.6.0 omits the scope of each chunk.
 	HasOptionalLabels bool `cbor:",omitempty"`
-	IsVersion040      bool `cbor:",omitempty"` // Always true. A node of release 0.4.0 otherwise uses older rules.
 }
 
 type encodedMatcher struct {
@@ -53,14 +52,11 @@ type encodedMatcher struct {
 	Name, Value string
 }
 
-func (r *Reader) hasOptionalLabels() bool { return r.snapshot.Epoch.ClusterVersion >= model.Version050 }
-
 // newScanRequests returns, for each selector, a request for the inclusive range of milliseconds.
 func (r *Reader) newScanRequests(
 	selectors [][]*labels.Matcher, startMillis, endMillis int64, argument selectorArgument,
 ) []query.ScanRequest {
-	selectors, argument.IsVersion040 = splitTargetInfo(selectors, argument.Reduction), true
-	argument.HasOptionalLabels = r.hasOptionalLabels()
+	selectors, argument.HasOptionalLabels = splitTargetInfo(selectors, argument.Reduction), true
 	requests := make([]query.ScanRequest, len(selectors))
 	for index, matchers := range selectors {
 		argument.Matchers = nil

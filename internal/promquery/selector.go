@@ -26,8 +26,7 @@ type selector struct {
 	// required is an equality matcher of one of promotedLabels, or nil. Most resources fail it after a few bytes.
 	required *labels.Matcher
 	// isTargetInfo selects target_info, which has a sample wherever a resource has an OTLP point.
-	isTargetInfo      bool
-	hasOptionalLabels bool
+	isTargetInfo bool
 
 	selectedFamilies sync.Map // Of *family to *selectedFamily.
 	familyCount      atomic.Int64
@@ -39,7 +38,7 @@ func compileSelector(data []byte) (query.Selector, error) {
 	if err := wire.Unmarshal(data, &argument); err != nil {
 		return query.Selector{}, err
 	}
-	s := &selector{reduction: argument.Reduction, hasOptionalLabels: argument.HasOptionalLabels,
+	s := &selector{reduction: argument.Reduction,
 		labelName: argument.LabelName, matchers: make([]*labels.Matcher, len(argument.Matchers))}
 	for index, matcher := range argument.Matchers {
 		var err error
@@ -63,8 +62,8 @@ func compileSelector(data []byte) (query.Selector, error) {
 		result.Runs.AddColumns = markBucketDecreases
 	}
 	result.Runs.SelectsSeries = s.reduction.readsSamples()
-	result.Runs.NeedsScopes = s.hasOptionalLabels && (!s.reduction.returnsStrings() || isScopeLabel(s.labelName) ||
-		slices.ContainsFunc(s.matchedNames, isScopeLabel))
+	result.Runs.NeedsScopes = !s.reduction.returnsStrings() || isScopeLabel(s.labelName) ||
+		slices.ContainsFunc(s.matchedNames, isScopeLabel)
 	if len(s.matchers) == 0 && s.reduction.returnsStrings() && !result.Runs.NeedsScopes {
 		result.Runs.ReduceKeys = s.reduceKeys
 	}
@@ -107,14 +106,10 @@ func (s *selector) canMatchName(encodedSeries []byte) bool {
 // canMatchOutput applies the matchers that filterRuns does not, except to a quantile that is not yet known.
 func (s *selector) canMatchOutput(o *output) bool {
 	return !slices.ContainsFunc(s.matchers, func(matcher *labels.Matcher) bool {
-		isUnknown := o.family.canTargetHave(matcher.Name) || s.isOptionalLabel(o.family, matcher.Name) ||
+		isUnknown := o.family.canTargetHave(matcher.Name) || o.family.isOptionalLabel(matcher.Name) ||
 			(matcher.Name == o.label.Name && o.label.Value == "")
 		return !isUnknown && !matcher.Matches(o.getLabel(emptyTarget, matcher.Name))
 	})
-}
-
-func (s *selector) isOptionalLabel(source *family, name string) bool {
-	return s.hasOptionalLabels && source.isOptionalLabel(name)
 }
 
 // selectedFamily is a family and what a selector makes of it.
@@ -159,11 +154,11 @@ func (s *selector) selectFamily(encodedSeries []byte) *selectedFamily {
 	for _, matcher := range s.matchers {
 		if metricFamily.canTargetHave(matcher.Name) {
 			metricFamily.targetMatchers = append(metricFamily.targetMatchers, matcher)
-		} else if s.isOptionalLabel(metricFamily.family, matcher.Name) {
+		} else if metricFamily.family.isOptionalLabel(matcher.Name) {
 			metricFamily.optionalMatchers = append(metricFamily.optionalMatchers, matcher)
 		}
 	}
-	metricFamily.listsOptionalLabel = s.isOptionalLabel(metricFamily.family, s.labelName)
+	metricFamily.listsOptionalLabel = metricFamily.family.isOptionalLabel(s.labelName)
 	metricFamily.needsRequiredValue = s.required != nil && metricFamily.family != targetInfoFamily &&
 		findLabel(metricFamily.labels, s.required.Name) == ""
 	return metricFamily

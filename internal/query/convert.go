@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
@@ -98,18 +97,6 @@ func findUngroupedStreamField(request *Request) string {
 		}
 	}
 	return ""
-}
-
-// checkClusterVersion refuses an aggregate that some nodes of epoch cannot compute.
-func checkClusterVersion(request *Request, epoch *catalog.Epoch) error {
-	for _, aggregate := range request.Aggregates {
-		if aggregate.Op == OpCountDistinct && epoch.ClusterVersion < model.Version050 ||
-			aggregate.Op == OpIncrease && epoch.ClusterVersion < model.Version060 {
-			return model.Errorf(model.CodeInvalidArgument,
-				"aggregate op=%q needs a snapshot from after admin finalize-upgrade", aggregate.Op)
-		}
-	}
-	return nil
 }
 
 func newPage(request *Request) kernel.Page {

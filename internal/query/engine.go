@@ -89,11 +89,7 @@ func NewEngine(options Options) *Engine {
 		options.Registerer.MustRegister(retries, scannedRows)
 		e.registerCacheMetrics(options.Registerer)
 	}
-	for _, name := range []string{replicaSelectorName, orderedReplicaSelectorName} {
-		e.RegisterSelector(name, func(argument []byte) (Selector, error) {
-			return compileReplicaSelector(argument, name == replicaSelectorName)
-		})
-	}
+	e.RegisterSelector(replicaSelectorName, compileReplicaSelector)
 	options.Transport.Handle(dispatch.TaskMethod, e.executor.HandleTask)
 	return e
 }
@@ -101,7 +97,7 @@ func NewEngine(options Options) *Engine {
 // Execute returns one page of the result of request.
 func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request Request) (*Result, error) {
 	requestShape, err := convertRequest(&request)
-	if err := cmp.Or(err, checkClusterVersion(&request, snapshot.Epoch)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	program, err := e.compileShape(requestShape)
@@ -109,7 +105,6 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 		return nil, err
 	}
 	times, page := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, newPage(&request)
-	page.RanksRoundedSums = snapshot.IsIssuedBefore(model.Version060)
 	next := cursor{snapshotID: snapshot.ID, requestHash: hashRequest(program, times, page)}
 	if request.Cursor != "" {
 		previous, err := decodeCursor(request.Cursor)

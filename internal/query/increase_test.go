@@ -26,17 +26,11 @@ func TestIncreaseSpansResetsAndInterleavedBlocks(t *testing.T) {
 	request := query.Request{Signal: model.Metrics, End: 100, GroupBy: []string{"name"}, Aggregates: []query.Aggregate{
 		{Op: query.OpIncrease, Field: "value"}, {Op: query.OpIncrease, Field: "count"},
 	}}
-	executeAt := func(epoch catalog.Epoch) (*query.Result, error) {
-		epoch.OldestUnflushed = []int64{0}
-		return engine.Execute(t.Context(), catalog.Snapshot{Tenant: "a", Epoch: &epoch}, request)
-	}
-	result, err := executeAt(catalog.Epoch{ClusterVersion: model.Version060})
+	epoch := &catalog.Epoch{OldestUnflushed: []int64{0}}
+	result, err := engine.Execute(t.Context(), catalog.Snapshot{Tenant: "a", Epoch: epoch}, request)
 	if err != nil || len(result.Rows) != 2 || result.Rows[0].Values[0] != 39 || result.Rows[0].Values[1] != 0 ||
 		result.Rows[1].Values[0] != 7 {
 		t.Errorf("result=%+v err=%v, expected increases of 39 and 7, and 0 without input", result, err)
-	}
-	if _, err := executeAt(catalog.Epoch{ClusterVersion: model.Version050}); !model.HasCode(err, model.CodeInvalidArgument) {
-		t.Errorf("err=%v, expected a refusal before the upgrade is finalized", err)
 	}
 }
 

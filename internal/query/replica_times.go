@@ -21,7 +21,6 @@ type replicaTimes struct {
 	memory    *admission.Account
 	timeLists pack.Interner                   // The series of a target share theirs.
 	series    map[scan.ReplicaSeries][]uint32 // Codes in timeLists.
-	findGaps  func(preferredTimes, otherTimes []int64) []model.TimeRange
 }
 
 func (t *replicaTimes) addPartial(partial []byte) error {
@@ -95,7 +94,7 @@ func (t *replicaTimes) addGaps(selection *scan.ReplicaSelection, replicas []scan
 	var selectedTimes []int64
 	for _, key := range replicas {
 		times, index := t.listTimes(t.series[key]), len(selection.Gaps)
-		gaps, timeCount := t.findGaps(selectedTimes, times), len(times)
+		gaps, timeCount := block.FindReplicaGaps(selectedTimes, times), len(times)
 		switch times = slices.DeleteFunc(times, func(nanos int64) bool { return !block.IsInGap(gaps, nanos) }); len(times) {
 		case 0:
 			index = noTimesIndex

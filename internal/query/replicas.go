@@ -26,16 +26,13 @@ import (
 
 const (
 	replicaSelectorName = "replica_times.v2"
-	// orderedReplicaSelectorName is for epochs before model.Version060. See scan.ReplicaSelection.IgnoresOrder.
-	orderedReplicaSelectorName = "replica_times.v1"
-	replicaMarginNanos         = int64(block.ReplicaMargin)
+	replicaMarginNanos  = int64(block.ReplicaMargin)
 )
 
 // mergesReplicas is false if the request names a field that tells the replicas apart.
 func (c *coordinator) mergesReplicas() bool {
 	shape := &c.program.Shape
-	if shape.Signal != model.Metrics || shape.Grouping == nil || c.epoch == nil ||
-		c.epoch.ClusterVersion < model.Version050 {
+	if shape.Signal != model.Metrics || shape.Grouping == nil || c.epoch == nil {
 		return false
 	}
 	fields := slices.Clone(shape.Grouping.GroupBy)
@@ -43,9 +40,7 @@ func (c *coordinator) mergesReplicas() bool {
 		fields = append(fields, condition.Field)
 	}
 	for _, measure := range shape.Grouping.Measures {
-		if c.epoch.ClusterVersion >= model.Version060 {
-			fields = append(fields, measure.Field)
-		}
+		fields = append(fields, measure.Field)
 	}
 	return !slices.ContainsFunc(fields, IsReplicaField)
 }
@@ -96,12 +91,8 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 			}
 		}
 	}
-	selectorName, findGaps := replicaSelectorName, block.FindReplicaGaps
-	if c.epoch.ClusterVersion < model.Version060 {
-		selectorName, findGaps = orderedReplicaSelectorName, findGapsByMedian
-	}
 	request := ScanRequest{
-		Signal: model.Metrics, Selector: selectorName, SelectorArgument: wire.Marshal(names),
+		Signal: model.Metrics, Selector: replicaSelectorName, SelectorArgument: wire.Marshal(names),
 		Times: AddReplicaMargin(times),
 	}
 	if len(c.program.Services) > 0 {
@@ -109,7 +100,7 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 	}
 	// The result is cached under a program without the other filters and the grouping, which do not affect it.
 	program, err := c.engine.compileShape(scan.Shape{
-		Signal: model.Metrics, SelectorArgument: wire.Marshal([]any{selectorName, names, c.program.Services}),
+		Signal: model.Metrics, SelectorArgument: wire.Marshal([]any{replicaSelectorName, names, c.program.Services}),
 	})
 	if err != nil {
 		return nil, err
@@ -124,9 +115,7 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 	}
 	work := dispatch.Task{Kind: dispatch.KindScan, Units: units, Ranges: []model.TimeRange{request.Times}}
 	return getResult(ctx, c, &work, func(ctx context.Context) (*scan.ReplicaSelection, int64, error) {
-		copies := replicaTimes{
-			memory: admission.NewAccount(ctx), series: map[scan.ReplicaSeries][]uint32{}, findGaps: findGaps,
-		}
+		copies := replicaTimes{memory: admission.NewAccount(ctx), series: map[scan.ReplicaSeries][]uint32{}}
 		defer copies.memory.Close()
 		var selection *scan.ReplicaSelection
 		err := c.engine.ScanReduced(ctx, snapshot, request, copies.addPartial)
@@ -137,7 +126,7 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 			})
 		}
 		if selection != nil {
-			selection.IgnoresOrder = selectorName == replicaSelectorName
+			selection.IgnoresOrder = true
 		}
 		const decodedSizeFactor = 4
 		return selection, decodedSizeFactor * int64(len(wire.Marshal(selection))), err
@@ -145,28 +134,26 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 }
 
 // compileReplicaSelector selects the series with a replica label. Its argument is metric names, or none for all.
-func compileReplicaSelector(argument []byte, ignoresOrder bool) (Selector, error) {
+func compileReplicaSelector(argument []byte) (Selector, error) {
 	var names []string
 	err := wire.Unmarshal(argument, &names)
 	return Selector{Runs: &RunSelector{
 		GetDetail: func(series []byte) part.Detail {
 			if len(names) > 0 && !slices.Contains(names, string(block.GetSeriesName(series))) ||
-				scan.IdentifyReplicaSeries(nil, series, ignoresOrder).Replica == "" {
+				scan.IdentifyReplicaSeries(nil, series).Replica == "" {
 				return part.DetailNone
 			}
 			return part.DetailSeries
 		},
 		SelectsSeries: true, FilterRuns: func(context.Context, *block.RunTable) {},
-		Reduce: func(table *block.RunTable, points *block.Block) []byte {
-			return encodeReplicaTimes(table, points, ignoresOrder)
-		},
+		Reduce:      encodeReplicaTimes,
 		ListColumns: func([]byte) ([]string, bool) { return block.PointColumns, true },
 	}}, err
 }
 
 // encodeReplicaTimes returns for each run its scan.ReplicaSeries and, as bytes, the differences between the times of
 // its recorded points. They are empty if they repeat those of the previous run.
-func encodeReplicaTimes(table *block.RunTable, points *block.Block, ignoresOrder bool) (partial []byte) {
+func encodeReplicaTimes(table *block.RunTable, points *block.Block) (partial []byte) {
 	evaluator, isRecorded := kernel.AcquireEvaluator(), make([]bool, points.RowCount)
 	defer evaluator.Release()
 	flags := points.FindColumn(block.ColumnFlags, block.Int)
@@ -185,7 +172,7 @@ func encodeReplicaTimes(table *block.RunTable, points *block.Block, ignoresOrder
 		if len(encodedTimes) == 0 {
 			continue
 		}
-		key := scan.IdentifyReplicaSeries(table.Resources.Get(run.Resource), table.Series.Get(run.Series), ignoresOrder)
+		key := scan.IdentifyReplicaSeries(table.Resources.Get(run.Resource), table.Series.Get(run.Series))
 		partial = wire.AppendBytes(binary.LittleEndian.AppendUint64(partial, key.SharedHash), key.Replica)
 		if bytes.Equal(encodedTimes, previousTimes) {
 			partial = wire.AppendBytes(partial, "")

@@ -90,7 +90,7 @@ func (s *scanSteps) readSubsets(ctx context.Context, unit dispatch.Unit, times m
 	const maxBitCount = 10
 	whole := s.program
 	subset := cmp.Or(whole.Subset, new(scan.RowSubset))
-	if subset.BitCount == maxBitCount || s.epoch.ClusterVersion < model.Version050 {
+	if subset.BitCount == maxBitCount {
 		return refusal
 	}
 	defer func() { s.program = whole }()

@@ -148,9 +148,7 @@ func (s *Service) PutFile(ctx context.Context, tenant, name, language string, co
 			"the tenant would have group_count=%d and rule_count=%d; the limits are %d and %d",
 			total.GroupCount, total.RuleCount, maxTenantGroupCount, maxTenantRuleCount)
 	}
-	if s.options.Control.State().GetClusterVersion() >= model.Version060 {
-		parsed.GroupCreationSeconds = set.listCreationSeconds(parsed)
-	}
+	parsed.GroupCreationSeconds = set.listCreationSeconds(parsed)
 	return parsed.describe(), s.options.Control.SetRuleFile(ctx, parsed.RuleFile)
 }
 

@@ -65,7 +65,6 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	state, header := r.manager.options.Catalog.State(), batch.entry.header
 	batch.faultDuration = time.Duration(header.ReceiveTime -
 		state.GetNewestEpoch().GetFaultStartTime(header.Stream.Tenant, header.Stream.Signal, header.ReceiveTime))
-	batch.canHaveFacts = state.GetClusterVersion() >= model.Version050
 	batch.canSetNumbering = state.GetClusterVersion() >= model.Version060
 	a := attempt{
 		replica: r, batch: batch, header: header, session: header.Stream.Session, encoded: entryBuffers.Get().(*[]byte),
@@ -357,7 +356,7 @@ func (a *attempt) commitLocked() (Receipt, error) {
 	proposedAt := time.Now()
 	var delay time.Duration
 	stream := a.table.Streams[a.header.Stream]
-	a.header.SetsStartTime = stream == nil && a.manager.options.Catalog.State().GetClusterVersion() >= model.Version060
+	a.header.SetsStartTime = stream == nil
 	if !a.batch.IsUrgent && stream != nil &&
 		a.header.ReceiveTime-stream.ReceiveTime >= int64(minGroupedStreamInterval) {
 		delay = a.manager.groupCommit.computeDelay(proposedAt)

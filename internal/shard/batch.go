@@ -112,9 +112,8 @@ type Batch struct {
 	isDerived   bool
 	// See limitAnonymousClaims.
 	isAnonymous, hasWatermark, closesOrigins bool
-	faultDuration                            time.Duration // See progress.Delivery.
 	canSetNumbering                          bool          // The cluster version has Header.SetsNumbering.
-	canHaveFacts                             bool          // The cluster version has progress.Fact.
+	faultDuration                            time.Duration // See progress.Delivery.
 }
 
 // Digest identifies a payload as it was sent, before any redaction.
@@ -256,8 +255,7 @@ func (b *Batch) setDelivery(tick progress.Tick) {
 
 		FaultDuration: b.faultDuration,
 		IsRemoteWrite: isRemoteWrite,
-		CollectsFacts: b.canHaveFacts && header.Stream.Signal == model.Metrics,
-		HasNamespaces: b.canSetNumbering,
+		CollectsFacts: header.Stream.Signal == model.Metrics,
 	}
 	if IsSharedSource(header.Stream.Source) {
 		delivery.Instance, _, _ = strings.Cut(header.Stream.Session, model.SharedSourcePrefix) // See GetSpreadSession.

@@ -54,9 +54,6 @@ func precedesEnd(streams []*Stream, endTime int64) bool {
 // applyEarlierFacts ends the silent sources whose latest lifecycle fact is an end that has not reached their streams.
 func (r *replica) applyEarlierFacts(ctx context.Context) error {
 	state := r.manager.options.Catalog.State()
-	if state.GetClusterVersion() < model.Version060 {
-		return nil
-	}
 	r.mutex.Lock()
 	base, headers, index := r.base, slices.Clone(r.headers), r.table.Index
 	r.mutex.Unlock()

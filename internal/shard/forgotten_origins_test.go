@@ -24,6 +24,7 @@ func newOriginRun(recordTime int64, services ...string) progress.Run {
 // The origins are in a log entry that is not flushed.
 func TestSpillMarksTheServicesOfOpenOrigins(t *testing.T) {
 	cluster := newTestCluster(t)
+	cluster.elect(cluster.nodes[2], 0) // The last node has the RPC handlers, which the search for moved origins calls.
 	leader, expected := cluster.leader.replica, []string{"ledger@forgotten", "tax@forgotten"}
 	transfer := Transfer{testTenant, model.Logs, newOriginRun(1, "ledger", "tax")}
 	if _, err := leader.commitCommand(t.Context(), &Command{Transfers: []Transfer{transfer}}); err != nil {

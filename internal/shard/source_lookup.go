@@ -253,26 +253,3 @@ func (r *replica) searchFiles(
 	}
 	return combined, err
 }
-
-// CanStreamPrecede reports whether a stream of a shard that this node leads can have begun by timeNanos. The oldest
-// record shows that, unless the stream has left the table since.
-func (m *Manager) CanStreamPrecede(
-	ctx context.Context, route Route, key model.StreamKey, timeNanos int64,
-) (bool, error) {
-	r, err := m.getLeadingReplica(route.Shard)
-	if err != nil {
-		return false, err
-	}
-	r.mutex.Lock()
-	stream, flushedStream, headers := r.table.Streams[key], r.base.Streams[key], r.headers
-	r.mutex.Unlock()
-	isOldService := func(service ServiceProgress) bool { return service.FirstTime <= timeNanos }
-	isOldHeader := func(header *Header) bool { return header.Stream == key && header.getOldestRecordTime() <= timeNanos }
-	if stream != nil && stream.NewestRecordTime == 0 || slices.ContainsFunc(headers, isOldHeader) ||
-		flushedStream != nil && slices.ContainsFunc(flushedStream.Services, isOldService) {
-		return true, nil
-	}
-	spill, err := m.handleLookup(ctx,
-		lookupRequest{Shard: route.Shard, Hash: route.Hash, Key: hashStreamKey(key), IndexTime: batchindex.Untimed})
-	return spill.Sequence != 0, err
-}

@@ -169,7 +169,7 @@ func (r *replica) spill(ctx context.Context) error {
 	if command == nil {
 		return nil
 	}
-	if len(command.Transfers) > 0 && options.Catalog.State().GetClusterVersion() >= model.Version050 {
+	if len(command.Transfers) > 0 {
 		movedOrigins, err := r.manager.findMovedOrigins(ctx, table, command.Spills)
 		isNearLimit := func(spill Spill) bool { return currentTime-spill.BeforeTime <= int64(shortIdleTime) }
 		if err != nil && !slices.ContainsFunc(command.Spills, isNearLimit) {

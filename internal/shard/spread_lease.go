@@ -115,8 +115,7 @@ func (r *replica) meterSourceLocked(sourceHash uint64, usage spreadUsage, indexT
 		minLoad /= 2
 	}
 	meter.load += usage.Load
-	isLeaseDue := meter.load >= minLoad && !meter.isLeased && remainingTime < int64(spreadLeaseDuration/2)
-	if isLeaseDue && r.manager.options.Catalog.State().GetClusterVersion() >= model.Version050 {
+	if meter.load >= minLoad && !meter.isLeased && remainingTime < int64(spreadLeaseDuration/2) {
 		leases := SpreadLeases{sourceHash: max(usage.ReceiveTime, indexTime) + int64(spreadLeaseDuration)}
 		leases[sourceHash] = min(leases[sourceHash], usage.ReceiveTime+int64(maxIndexTimeLead))
 		_, err := r.proposeCommandLocked(&Command{SpreadLeases: leases}) // The next window repeats a lost proposal.
@@ -140,11 +139,8 @@ func (b *Batch) getSpreadUsage() spreadUsage {
 	return spreadUsage{b.getLoad(), b.entry.header.ReceiveTime}
 }
 
-// answerSpreadLocked completes the response of a home shard to the lookup for a spread batch. Before cluster version 5,
-// no source needs a lease.
+// answerSpreadLocked completes the response of a home shard to the lookup for a spread batch.
 func (r *replica) answerSpreadLocked(request *lookupRequest, response *lookupResponse) {
-	state := r.manager.options.Catalog.State()
-	needsLease := state.GetShardCount() == 0 || state.GetClusterVersion() >= model.Version050
 	response.HasLease = r.meterSourceLocked(request.Hash, *request.Spread, request.IndexTime)
-	response.RefusesSpread = needsLease && !r.table.SpreadLeases.coversBatch(request.Hash, request.IndexTime)
+	response.RefusesSpread = !r.table.SpreadLeases.coversBatch(request.Hash, request.IndexTime)
 }

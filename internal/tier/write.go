@@ -119,9 +119,7 @@ func (s *Store) putFilesWithoutObject(
 	ctx context.Context, file part.File, tier model.Tier, keptFiles []catalog.Location,
 ) ([]catalog.Location, error) {
 	request := placer.Request{Tier: tier, Kept: keptFiles, Count: placer.MinFileCount, MaxLoad: disk.FullFraction}
-	if policy := s.Bucket.GetThirdFilePolicy(); policy != bucket.NoThirdFile {
-		request.OptionalCount, request.IsOptionalSpare = 1, policy == bucket.SpareThirdFile
-	}
+	request.OptionalCount, request.IsOptionalSpare = 1, s.Bucket.GetThirdFilePolicy() == bucket.SpareThirdFile
 	return s.putFiles(ctx, file, request)
 }
 

@@ -66,7 +66,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [After a canceled erasure of an attribute, one by value kept the value in alerts](canceled-attribute-hides-match.md)
 - [`--cards` misses a number that other digits adjoin](card-inside-longer-number-is-stored.md)
 - [Open: an anonymous closure does not end a stream that 0.3.0 let declare watermarks](closure-without-watermark-misses-upgraded-stream.md)
-- [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
 - [A read of a damaged log entry discarded the node at once (open for a restart)](damaged-entry-discards-node.md)
 - [A damaged cold object cannot be repaired](damaged-object-has-no-other-copy.md)
 - [`declare-lost` beside an old disk loses batches](declare-lost-beside-old-disk.md)
@@ -229,6 +228,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Concurrent sessions of one source superseded each other](concurrent-sessions-supersede-each-other.md)
 - [Unfinished headers took a node past its budget, without a key](connections-exceed-memory-budget.md)
 - [Exemplars were missed, and exports lost unknown fields](connector-small-cases-otlp.md)
+- [Container-only senders can share `@unnamed` in a cluster that ran 0.2.0](container-senders-share-unnamed-stream.md)
 - [An origin that had never paused became idle after 2 minutes](continuous-origin-becomes-idle.md)
 - [The wait for a voter with a full disk named two remedies that did not apply](core-reboot-beside-full-disk.md)
 - [A failed open of a segment lost all later batches](core-wal-segment-open-failure.md)

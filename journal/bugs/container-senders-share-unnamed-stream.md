@@ -1,6 +1,6 @@
 # Container-only senders can share `@unnamed` in a cluster that ran 0.2.0
 
-Status: limit
+Status: fixed
 
 A model developer found it while fixing
 [the general case](senders-unnamed-stream-takes-other-sender.md). A numbered batch without `X-Source-Id` that names only
@@ -18,3 +18,5 @@ stream's own sender. Refusing it would block that sender for ever.
 and the second without the hour.
 
 **Failed attempt.** Deleting `continueUnnamedStream` removed the bug, but a numbered stream that began under 0.2.0 then got 503 for good.
+
+**0.7.0** deletes `continueUnnamedStream` all the same, with an upgrade step: such a sender starts a new session. Both halves of the test now pass.

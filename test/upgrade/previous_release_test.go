@@ -22,22 +22,13 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
-	"github.com/epochstore/epochstore/internal/model"
 )
 
-// earlierRelease is one from which a cluster can roll to this one.
-type earlierRelease struct {
-	commit string
-	// changedReads matches the paths whose results differ between the two releases.
-	changedReads *regexp.Regexp
-}
+// previousCommit is that of the release from which a cluster can roll to this one.
+const previousCommit = "ce2f2be7"
 
-var (
-	release040 = earlierRelease{"445fe1f5", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`)}
-	release050 = earlierRelease{
-		"a33b9ddc", regexp.MustCompile(`/origins|/coverage|/services|/prometheus/|/investigations$`),
-	}
-)
+// changedReads matches the paths whose results differ between the two releases.
+var changedReads = regexp.MustCompile(`/investigations$`)
 
 // buildRelease skips the test if the checkout lacks the history.
 func buildRelease(t *testing.T, commit string) string {
@@ -101,7 +92,6 @@ func (k senderKind) buildBatch(service string, number int) client.Batch {
 // mixedCluster is a cluster of two releases, with all that it has acknowledged and returned.
 type mixedCluster struct {
 	rollingCluster
-	previous     earlierRelease
 	store        *client.Client
 	batches      [][]client.Batch // By senderKinds.
 	commitTokens []string
@@ -166,13 +156,11 @@ func (c *mixedCluster) checkSnapshots(nodeIndex int) {
 	snapshot, err := c.clients[nodeIndex].CreateSnapshot(c.t.Context(), c.commitTokens...)
 	requireSuccess(c.t, err)
 	pinnedReads := listPinnedReads(snapshot.ID)
-	if c.previous != release040 { // That has no comparisons.
-		for signal, filter := range map[string]string{
-			"logs": `"service", "value": "sender-0"`, "traces": `"status", "value": "error"`, "metrics": `"attr.prometheus_replica", "value": "1"`,
-		} {
-			pinnedReads = append(pinnedReads, read{Method: http.MethodPost, Path: "/api/v1/compare", Request: fmt.Appendf(nil,
-				`{"snapshot": %q, "signal": %q, "selection": {"filter": [{"op": "=", "field": %s}]}}`, snapshot.ID, signal, filter)})
-		}
+	for signal, filter := range map[string]string{
+		"logs": `"service", "value": "sender-0"`, "traces": `"status", "value": "error"`, "metrics": `"attr.prometheus_replica", "value": "1"`,
+	} {
+		pinnedReads = append(pinnedReads, read{Method: http.MethodPost, Path: "/api/v1/compare", Request: fmt.Appendf(nil,
+			`{"snapshot": %q, "signal": %q, "selection": {"filter": [{"op": "=", "field": %s}]}}`, snapshot.ID, signal, filter)})
 	}
 	for _, pinnedRead := range pinnedReads {
 		pinnedRead.Response, err = pinnedRead.send(c.t, c.clients[nodeIndex])
@@ -199,7 +187,7 @@ func (c *mixedCluster) checkPinnedRead(pinnedRead read, issuer string) {
 	for index, node := range c.Nodes {
 		actual, err := pinnedRead.send(c.t, c.clients[index])
 		isReadable := node.Argv[0] == issuer ||
-			node.Argv[0] == devclustertest.GetExecutable() && !c.previous.changedReads.MatchString(pinnedRead.Path)
+			node.Argv[0] == devclustertest.GetExecutable() && !changedReads.MatchString(pinnedRead.Path)
 		if isReadable && !bytes.Equal(actual, pinnedRead.Response) || !isReadable && !client.HasStatus(err, http.StatusGone) {
 			c.t.Fatalf("%s with is_readable=%t returned error=%v and %.1000s for %s %s, first %.1000s",
 				node.Name, isReadable, err, actual, pinnedRead.Path, pinnedRead.Request, pinnedRead.Response)
@@ -208,12 +196,12 @@ func (c *mixedCluster) checkPinnedRead(pinnedRead read, issuer string) {
 }
 
 // startMixedCluster returns a cluster of the previous release that has records and a snapshot.
-func startMixedCluster(t *testing.T, previous earlierRelease) *mixedCluster {
-	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 4, Executable: buildRelease(t, previous.commit)},
+func startMixedCluster(t *testing.T) *mixedCluster {
+	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 4, Executable: buildRelease(t, previousCommit)},
 		rollingConfiguration)
 	c := &mixedCluster{
 		rollingCluster: rollingCluster{Cluster: processes, t: t, clients: connectToEachNode(t, processes)},
-		previous:       previous, store: store, batches: make([][]client.Batch, len(senderKinds)),
+		store:          store, batches: make([][]client.Batch, len(senderKinds)),
 		pinnedReads: map[string][]read{}, issuers: map[string]string{},
 	}
 	c.sendReinterpretedRecords()
@@ -223,47 +211,13 @@ func startMixedCluster(t *testing.T, previous earlierRelease) *mixedCluster {
 }
 
 // rollForwardAndBack rolls to this release, back, and forward again. It calls checkNode after each restart.
-func (c *mixedCluster) rollForwardAndBack(checkNode func(index int, isUpgraded bool)) {
+func (c *mixedCluster) rollForwardAndBack(checkNode func(index int)) {
 	previous, current := c.Nodes[0].Argv[0], devclustertest.GetExecutable()
 	for _, executable := range []string{current, previous, current} {
 		for index := range c.Nodes {
 			c.runUnderLoad(func() { c.restartNode(index, executable) })
 			c.checkSnapshots(index)
-			checkNode(index, executable == current)
+			checkNode(index)
 		}
 	}
-}
-
-func TestRelease040RollsToThisOneAndBack(t *testing.T) {
-	t.Parallel()
-	c, current := startMixedCluster(t, release040), devclustertest.GetExecutable()
-	store := c.store
-	c.rollForwardAndBack(func(index int, isUpgraded bool) {
-		if isUpgraded {
-			c.checkNewFeaturesBeforeFinalization(index)
-		}
-	})
-	const logRetention = 30 * model.Day
-	c.runUnderLoad(func() { c.shortenLogRetention(logRetention) })
-	c.checkNewFeaturesBeforeFinalization(0)
-	c.runUnderLoad(func() {
-		requireSuccess(t, store.FinalizeUpgrade(t.Context()))
-		c.restartNode(0, current)
-		requireSuccess(t, store.Compact(t.Context()))
-	})
-	c.checkSnapshots(0)
-	c.checkReinterpretedMetrics()
-	c.waitForLogRetention(0, logRetention)
-	c.runUnderLoad(func() {
-		c.checkNewFeaturesAfterFinalization()
-		time.Sleep(loadTimePerStep)
-	})
-	c.checkSnapshots(0)
-	for id := range c.pinnedReads {
-		requireSuccess(t, store.ReleaseSnapshot(t.Context(), id))
-	}
-	if page, err := store.ListSnapshots(t.Context(), "", 0); err != nil || len(page.Snapshots) > 0 {
-		t.Errorf("snapshots=%v remain after their release, error=%v", page.Snapshots, err)
-	}
-	requireNoRetiredState(t, filepath.Dir(c.Nodes[0].DataDirectory))
 }

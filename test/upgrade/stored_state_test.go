@@ -14,7 +14,10 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 )
 
-const cardNumber = "4111111111111111"
+const (
+	cardNumber    = "4111111111111111"
+	pushedService = "worker" // It follows the services of senderKinds in a sorted result.
+)
 
 // storeState adds a note, a stream with watermarks, its lifecycle fact and a card number through one node. Every node
 // must then return all notes so far, and no card number.
@@ -47,16 +50,16 @@ func (c *mixedCluster) storeState(nodeIndex, incidentID, noteCount int) {
 	}
 }
 
-func TestRelease050RollsToThisOneAndBack(t *testing.T) {
+func TestPreviousReleaseRollsToThisOneAndBack(t *testing.T) {
 	t.Parallel()
-	c := startMixedCluster(t, release050)
+	c := startMixedCluster(t)
 	_, err := c.store.Call(t.Context(), http.MethodPut, "/api/v1/admin/tenants/default/redaction",
 		json.RawMessage(`{"rules": [{"luhn": true}]}`), nil)
 	requireSuccess(t, err)
 	incident, err := c.store.CreateIncident(t.Context(), client.IncidentUpdate{Title: "upgrade"})
 	requireSuccess(t, err)
 	noteCount := 0
-	storeState := func(index int, _ bool) {
+	storeState := func(index int) {
 		noteCount++
 		c.storeState(index, incident.ID, noteCount)
 	}
@@ -66,8 +69,12 @@ func TestRelease050RollsToThisOneAndBack(t *testing.T) {
 		c.restartNode(0, devclustertest.GetExecutable())
 		requireSuccess(t, c.store.Compact(t.Context()))
 	})
-	storeState(0, true)
+	storeState(0)
 	c.runUnderLoad(func() { requireSuccess(t, c.store.BackUpCatalog(t.Context())) })
 	c.checkSnapshots(0)
+	c.checkReinterpretedMetrics()
+	for id := range c.pinnedReads {
+		requireSuccess(t, c.store.ReleaseSnapshot(t.Context(), id))
+	}
 	requireNoRetiredState(t, filepath.Dir(c.Nodes[0].DataDirectory))
 }

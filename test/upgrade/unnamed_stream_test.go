@@ -1,7 +1,6 @@
 package upgrade_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
-	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 )
@@ -40,10 +38,7 @@ func TestOvertakingBatchOfAContainerStaysOutOfTheUnnamedStream(t *testing.T) {
 	// The last epoch of the fixture is from 07:22. A sender of release 0.2.0 whose clock was ahead can have had this time.
 	oldTime := time.Date(2027, time.January, 8, 7, 50, 0, 0, time.UTC)
 	requireSuccess(t, sendBatch("old", "service.name", 1, oldTime.UnixNano()))
-	var violation error
 	if err := sendBatch("old", "container.id", 2, 0); !client.IsSequenceGap(err) {
-		requireSuccess(t, err)
-		violation = errors.New("sequence=2 of another sender is stored before its first batch, expected a gap")
+		t.Errorf("sequence=2 of another sender has error=%v beside an old stream, expected a gap", err)
 	}
-	knownbugtest.ExpectFailure(t, "container_senders_share_unnamed_stream", violation)
 }

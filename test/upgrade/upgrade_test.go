@@ -86,10 +86,7 @@ func (r read) send(t *testing.T, store *client.Client) ([]byte, error) {
 var snapshotIDPattern = regexp.MustCompile(`(/snapshots/|"snapshot": ?")[0-9a-f]+`)
 
 // releasesWithOtherRules wrote snapshots that this release must refuse, because it lacks their query rules.
-var releasesWithOtherRules = regexp.MustCompile(`^0\.[123]\.0\b`)
-
-// releasesByFixture wrote snapshots under which this release must refuse only their changedReads.
-var releasesByFixture = map[string]earlierRelease{"0.4.0.tar.gz": release040, "0.5.0.tar.gz": release050}
+var releasesWithOtherRules = regexp.MustCompile(`^0\.[1-5]\.0\b`)
 
 // check expects the stored response or, if isRefused, the refusal of the stored snapshot. The snapshot newID must have the
 // same data. It returns the response under newID.
@@ -187,9 +184,7 @@ func checkFixture(t *testing.T, path string) {
 	}
 	checkReads := func(newID string) (responses [][]byte) {
 		for _, storedRead := range expected.Reads {
-			writer, hasChangedReads := releasesByFixture[filepath.Base(path)]
-			isRefused := releasesWithOtherRules.MatchString(filepath.Base(path)) ||
-				hasChangedReads && writer.changedReads.MatchString(storedRead.Path)
+			isRefused := releasesWithOtherRules.MatchString(filepath.Base(path)) || changedReads.MatchString(storedRead.Path)
 			responses = append(responses, storedRead.check(t, store, isRefused, newID))
 		}
 		return responses

@@ -254,8 +254,6 @@ func (h *handler) serveDependencies(read *queryapi.Read) ([]byte, error) {
 		})
 	}
 	response := responseV1{Data: dependencies}
-	if statesOmissions(read) {
-		response.Warnings = graph.listWarnings()
-	}
+	response.Warnings = graph.listWarnings()
 	return json.Marshal(response)
 }

@@ -237,7 +237,7 @@ func (h *handler) searchTraces(read *queryapi.Read, names *searchParameters) ([]
 	}
 	matches, err := h.findMatches(read, request, search)
 	if err == nil && len(matches) < search.Limit { // Long spans end last, but must not displace those that started later.
-		request.Times = model.TimeRange{Start: request.Times.End, End: widenTraceRange(read, request.Times).End}
+		request.Times = model.TimeRange{Start: request.Times.End, End: model.AllTime.End}
 		request.Filter = append(request.Filter,
 			query.Filter{Field: block.ColumnDuration, Op: query.OpGreaterOrEqual, Value: int64(searchMargin)})
 		var longMatches []match

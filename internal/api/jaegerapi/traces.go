@@ -197,17 +197,10 @@ func widenRange(times model.TimeRange, margin time.Duration) model.TimeRange {
 }
 
 // widenTraceRange returns the range that is searched for the traces of times. Later rows are in no colder tier, so it has
-// no end, except under a snapshot whose results nodes of release 0.5.0 must repeat.
-func widenTraceRange(read *queryapi.Read, times model.TimeRange) model.TimeRange {
-	if read.Snapshot.Epoch.ClusterVersion >= model.Version060 {
-		times.End = model.AllTime.End
-	}
+// no end.
+func widenTraceRange(times model.TimeRange) model.TimeRange {
+	times.End = model.AllTime.End
 	return widenRange(times, traceMargin)
-}
-
-// statesOmissions is false under a snapshot whose results nodes of release 0.5.0 must repeat.
-func statesOmissions(read *queryapi.Read) bool {
-	return read.Snapshot.Epoch.ClusterVersion >= model.Version060
 }
 
 // readTraces returns those of the traces with the given distinct IDs that have a span in widenTraceRange of times, in
@@ -219,7 +212,7 @@ func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.Time
 			id: id, limitBytes: maxResponseBytes / len(ids), identities: map[otlp.SpanIdentity]struct{}{},
 		}
 	}
-	nearTimes := widenTraceRange(read, times)
+	nearTimes := widenTraceRange(times)
 	if err := h.addSpans(read, traces, nearTimes); err != nil {
 		return nil, err
 	}
@@ -229,9 +222,7 @@ func (h *handler) readTraces(read *queryapi.Read, ids []string, times model.Time
 	var longTraces []*trace
 	earlierTimes := model.TimeRange{Start: nearTimes.Start, End: nearTimes.Start}
 	for _, current := range traces {
-		if statesOmissions(read) {
-			current.searchStartNanos = max(nearTimes.Start, 0)
-		}
+		current.searchStartNanos = max(nearTimes.Start, 0)
 		if startNanos := current.spans[0].identity.StartNanos; startNanos < nearTimes.Start {
 			longTraces, earlierTimes.Start = append(longTraces, current), min(earlierTimes.Start, startNanos)
 		}

@@ -36,31 +36,6 @@ func collectLiterals(groupValue any) map[any]struct{} {
 	return literals
 }
 
-// listLiterals050 is collectLiterals as in release 0.5.0, whose results must repeat under its snapshots. That release
-// counts a field as present once for each of these.
-func listLiterals050(groupValue any) (literals []any) {
-	switch typed := groupValue.(type) {
-	case nil:
-		return nil
-	case json.RawMessage:
-		for _, element := range gjson.ParseBytes(typed).Array() {
-			if element.Type == gjson.String {
-				literals = append(literals, listLiterals050(element.Str)...)
-			}
-		}
-		return literals
-	case string:
-		if len(typed) > maxValueBytes || !utf8.ValidString(typed) {
-			return nil
-		}
-	case float64:
-		if math.IsNaN(typed) || math.IsInf(typed, 0) {
-			return nil
-		}
-	}
-	return []any{groupValue}
-}
-
 // addElements adds value to literals if it is a scalar, and its scalars at any depth if it is an array.
 func addElements(literals map[any]struct{}, value gjson.Result) {
 	if value.IsArray() {

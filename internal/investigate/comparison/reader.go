@@ -2,7 +2,6 @@ package comparison
 
 import (
 	"context"
-	"maps"
 	"reflect"
 	"slices"
 
@@ -53,7 +52,7 @@ type reader struct {
 
 func newReader(engine *query.Engine, snapshot catalog.Snapshot, request *Request) *reader {
 	selection, baseline := request.Selection, request.Baseline
-	if decidesOnReplicas(snapshot, selection) && slices.ContainsFunc(slices.Concat(selection.Filter, baseline.Filter),
+	if selection.Signal == model.Metrics && slices.ContainsFunc(slices.Concat(selection.Filter, baseline.Filter),
 		func(filter query.Filter) bool { return query.IsReplicaField(filter.Field) }) {
 		selection.CountsEachReplica, baseline.CountsEachReplica = true, true
 	}
@@ -73,15 +72,9 @@ func newReader(engine *query.Engine, snapshot catalog.Snapshot, request *Request
 	return &reader{engine, snapshot, terms}
 }
 
-// decidesOnReplicas reports whether all queries of a comparison count redundant servers in the same way. Before
-// model.Version060, each decides by its own fields.
-func decidesOnReplicas(snapshot catalog.Snapshot, side query.Request) bool {
-	return side.Signal == model.Metrics && snapshot.Epoch.ClusterVersion >= model.Version060
-}
-
 // hasRedundantPoints reports whether total, the counts of all records, omits points of redundant servers.
 func (r *reader) hasRedundantPoints(ctx context.Context, total counts) (bool, error) {
-	if side := r.terms[0].records; side.CountsEachReplica || !decidesOnReplicas(r.snapshot, side) {
+	if side := r.terms[0].records; side.CountsEachReplica || side.Signal != model.Metrics {
 		return false, nil
 	}
 	unmerged, all := reader{r.engine, r.snapshot, slices.Clone(r.terms)}, &candidate{}
@@ -145,15 +138,10 @@ func (r *reader) countValues(ctx context.Context, field string) (map[string]fiel
 		if entry.byValue == nil {
 			entry.byValue = map[any]counts{}
 		}
-		literals, presentCount := slices.Collect(maps.Keys(collectLiterals(groupValue))), 1
-		if r.snapshot.IsIssuedBefore(model.Version060) {
-			literals = listLiterals050(groupValue)
-			presentCount = len(literals)
-		}
 		if groupValue != nil {
-			entry.present = entry.present.add(weight, float64(presentCount)*row.Values[0])
+			entry.present = entry.present.add(weight, row.Values[0])
 		}
-		for _, value := range literals {
+		for value := range collectLiterals(groupValue) {
 			entry.byValue[value] = entry.byValue[value].add(weight, row.Values[0])
 		}
 		table[field] = entry

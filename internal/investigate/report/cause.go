@@ -38,12 +38,8 @@ type CausePlan struct {
 
 // PlanOptions is what the evidence of all causes of a result has in common.
 type PlanOptions struct {
-	Windows callgraph.Windows // Those of the result.
-	// CanQueryEvents and CanQueryOutcomes are false while nodes of 0.4.0 can run.
-	CanQueryEvents, CanQueryOutcomes bool
-	// CanQueryExactCounts states that all nodes have query.OpIncrease and kernel.FieldSamplingWeight.
-	CanQueryExactCounts bool
-	ListsExplained      bool // See client.Cause.Explains.
+	Windows        callgraph.Windows // Those of the result.
+	ListsExplained bool              // See client.Cause.Explains.
 }
 
 // PlanCause returns the queries for diagnosis. Unless isDetailed, they show only the fault itself.
@@ -108,9 +104,6 @@ func (p *CausePlan) planOrigin(callPath *localize.CallPath) {
 		example: p.example,
 	}
 	windows, separator := p.selectWindows(p.diagnosis.GetSymptom(), callPath.Service), getMeasurableSeparator(p.diagnosis)
-	if separator != nil && separator.IsEvent && !p.CanQueryEvents {
-		separator = nil
-	}
 	p.fault = p.planSpans(spans, callPath.Kind, windows, separator)
 	if separator != nil && separator.IsIndirect {
 		p.fault = append(p.fault, p.planIndirectSeparator(*separator, spans, callPath.Kind, windows)...)

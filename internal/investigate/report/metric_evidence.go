@@ -326,7 +326,7 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 	windows := p.fitWindows(symptom, callgraph.Windows{Baseline: queries[0].Times, Current: queries[1].Times})
 	queries[0].Times, queries[1].Times = windows.Baseline, windows.Current
 	for window := range queries {
-		queries[window].hasIncreases = p.CanQueryExactCounts
+		queries[window].hasIncreases = true
 		queries[window].fitWholeIntervals()
 	}
 	subject := "The " + measureNames[symptom.Measure] + " and the point count of " + formatMetric(symptom) + " by " +
@@ -339,7 +339,7 @@ func (p *CausePlan) planMetric(symptom *detect.Symptom) measurement {
 		instanceText = " on " + symptom.FullestInstance.Value
 	}
 	addWindow := func(text string, times model.TimeRange) *Query {
-		request := MetricQuery{symptom, times, p.CanQueryExactCounts}.BuildFullestRequest()
+		request := MetricQuery{symptom, times, true}.BuildFullestRequest()
 		if !times.IsEmpty() {
 			times.Start = int64(request.Start)
 		}

@@ -80,7 +80,7 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 		counter = p.findOutcomeCounter(service)
 	}
 	if counter != nil {
-		plan.metric = MetricQuery{counter, limitTimes(model.Metrics), p.CanQueryExactCounts}
+		plan.metric = MetricQuery{counter, limitTimes(model.Metrics), true}
 		request := plan.metric.BuildCountRequest()
 		plan.counter = p.addQuery(plan.metric.describeRows()+", and its earlier points, for the number of requests.",
 			model.TimeRange{Start: int64(request.Start), End: int64(request.End)}, request)
@@ -95,10 +95,7 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 	if p.scope.SumRates(model.Traces, service) == 0 || symptom.IsOutcome() || symptom.Filter != nil {
 		return plan
 	}
-	fields := listStatusFields()
-	if p.CanQueryOutcomes {
-		fields = []string{kernel.FieldOutcome}
-	}
+	fields := []string{kernel.FieldOutcome}
 	subject, aggregates := "Count", []query.Aggregate{countRows}
 	if p.hasSamplingWeights() {
 		subject, aggregates = "Count and sampling weight", append(aggregates, sumWeights(nil))
@@ -117,7 +114,7 @@ func (p *CausePlan) hasSamplingWeights() bool {
 	for _, callPath := range p.diagnosis.CallPaths {
 		spans = append(spans, callPath.Request)
 	}
-	return p.CanQueryExactCounts && slices.ContainsFunc(spans, func(span *callgraph.Span) bool {
+	return slices.ContainsFunc(spans, func(span *callgraph.Span) bool {
 		return span != nil && bytes.Contains(block.GetTraceState(span.GetExtra()), []byte("ot="))
 	})
 }

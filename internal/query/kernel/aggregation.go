@@ -12,16 +12,14 @@ import (
 
 // The functions of a Measure.
 const (
-	OpCount    = "count"
-	OpSum      = "sum"
-	OpMin      = "min"
-	OpMax      = "max"
-	OpAvg      = "avg"
-	OpQuantile = "quantile"
-	// OpCountDistinct needs model.Version050.
+	OpCount         = "count"
+	OpSum           = "sum"
+	OpMin           = "min"
+	OpMax           = "max"
+	OpAvg           = "avg"
+	OpQuantile      = "quantile"
 	OpCountDistinct = "count_distinct"
-	// OpIncrease needs model.Version060.
-	OpIncrease = "increase"
+	OpIncrease      = "increase"
 )
 
 // MaxWildcardValues is the number of distinct values above which a wildcard group-by omits a field.

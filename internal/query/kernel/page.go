@@ -16,8 +16,6 @@ type Page struct {
 	SkipCount  int    // The number of records with AfterKey on previous pages.
 	// RankMeasure, unless zero, is 1 plus the index of the measure that orders the groups. Only the coordinator has it.
 	RankMeasure int `cbor:"-"`
-	// RanksRoundedSums selects the rule of release 0.5.0, in which sums beyond 2^63 with the same nearest float tie.
-	RanksRoundedSums bool `cbor:"-"`
 }
 
 // CompareKeys compares group or record keys in the order of the result.

@@ -26,7 +26,7 @@ func (t *Table) listRankedGroups(page Page) (groups []uint32, nextKey []byte) {
 		}
 		value := state.getResult(group, t.aggregation.Measures[measureIndex].Quantile)
 		var residue []byte
-		if state.Op == OpSum && math.Abs(value.toFloat()) >= 1<<63 && !page.RanksRoundedSums {
+		if state.Op == OpSum && math.Abs(value.toFloat()) >= 1<<63 {
 			value = newFloatNumber(value.toFloat())
 			residue = encodeResidue(state.sums[group].GetBigInt(), value.toFloat())
 		}

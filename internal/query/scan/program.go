@@ -29,8 +29,8 @@ type Shape struct {
 	SelectsRecordedPoints bool `cbor:",omitempty"`
 	// SelectorRegexBytes is the memory of the regular expressions in SelectorArgument.
 	SelectorRegexBytes int64 `cbor:",omitempty"`
-	// The following fields need model.Version050. RejectsReplicas fails an aggregate that selects a point with a replica
-	// label; see NeedsReplicaSelection. Replicas also belongs to an aggregate, and Subset to a scan.
+	// RejectsReplicas fails an aggregate that selects a point with a replica label; see NeedsReplicaSelection.
+	// Replicas also belongs to an aggregate, and Subset to a scan.
 	RejectsReplicas bool              `cbor:",omitempty"`
 	Replicas        *ReplicaSelection `cbor:",omitempty"`
 	Subset          *RowSubset        `cbor:",omitempty"`

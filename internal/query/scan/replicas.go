@@ -18,7 +18,7 @@ type ReplicaSelection struct {
 	// Exceptions overrides that. For a ReplicaSeries.Hash, it has the index in Gaps of the selected times.
 	Exceptions map[uint64]int
 	Gaps       [][]model.TimeRange
-	// IgnoresOrder identifies a resource whatever the order of its attributes. It needs model.Version060.
+	// IgnoresOrder is always true. Without it, a node of release 0.6.0 identifies a resource by its bytes.
 	IgnoresOrder bool `cbor:",omitempty"`
 }
 
@@ -38,15 +38,12 @@ var replicaSeriesCache = block.NewParseCache(16<<20, func(encodedSeries []byte) 
 })
 
 // IdentifyReplicaSeries takes an OTLP Resource message and an encoded block.Series.
-func IdentifyReplicaSeries(resource, encodedSeries []byte, ignoresOrder bool) ReplicaSeries {
-	return replicaSeriesCache.Get(encodedSeries).withResource(resource, ignoresOrder)
+func IdentifyReplicaSeries(resource, encodedSeries []byte) ReplicaSeries {
+	return replicaSeriesCache.Get(encodedSeries).withResource(resource)
 }
 
-func (s ReplicaSeries) withResource(resource []byte, ignoresOrder bool) ReplicaSeries {
-	if ignoresOrder {
-		return ReplicaSeries{block.HashResource(resource) + s.SharedHash, s.Replica}
-	}
-	return ReplicaSeries{xxh3.HashSeed(resource, s.SharedHash), s.Replica}
+func (s ReplicaSeries) withResource(resource []byte) ReplicaSeries {
+	return ReplicaSeries{block.HashResource(resource) + s.SharedHash, s.Replica}
 }
 
 var replicaColumns = []string{block.ColumnTime, block.ColumnOrigin, block.ColumnSeries}
@@ -77,7 +74,7 @@ func (s *ReplicaSelection) filterRows(source *block.Block, rows []uint32) []uint
 		gapIndex, isException := 0, false
 		if len(s.Exceptions) > 0 && slot.Replica != "" {
 			resource := block.GetOriginResource(origins.Dictionary.Get(origin))
-			gapIndex, isException = s.Exceptions[slot.withResource(resource, s.IgnoresOrder).Hash()]
+			gapIndex, isException = s.Exceptions[slot.withResource(resource).Hash()]
 		}
 		if isException {
 			keptRows = append(keptRows, filterRanges(times, rows[first:end], s.Gaps[gapIndex])...)

@@ -62,32 +62,25 @@ func New(node *member.Node, objects *objstore.Client) *Bucket {
 }
 
 // IsWriteThrough reports whether hot and warm parts get an object too.
-func (b *Bucket) IsWriteThrough() bool {
-	return b.Client != nil && b.Catalog.State().GetClusterVersion() >= model.Version050
-}
+func (b *Bucket) IsWriteThrough() bool { return b.Client != nil }
 
 // ThirdFilePolicy says when a part without an object gets a third file.
 type ThirdFilePolicy uint8
 
 // The policies.
 const (
-	NoThirdFile ThirdFilePolicy = iota
 	// SpareThirdFile uses only spare capacity. The file covers undetected corruption beside the loss of a machine.
-	SpareThirdFile
+	SpareThirdFile ThirdFilePolicy = iota
 	// RequiredThirdFile makes the part survive the same losses as the log of a shard with five voters.
 	RequiredThirdFile
 )
 
-// GetThirdFilePolicy returns the policy for the current cluster version, voters and bucket.
+// GetThirdFilePolicy returns the policy for the current voters and bucket.
 func (b *Bucket) GetThirdFilePolicy() ThirdFilePolicy {
-	switch state := b.Catalog.State(); {
-	case b.IsWriteThrough() && state.GetQuorumSize() == catalog.MaxFileCount:
+	if b.IsWriteThrough() && b.Catalog.State().GetQuorumSize() == catalog.MaxFileCount {
 		return RequiredThirdFile
-	case state.GetClusterVersion() >= model.Version060:
-		return SpareThirdFile
-	default:
-		return NoThirdFile
 	}
+	return SpareThirdFile
 }
 
 // HasUploadFailed reports whether this node's last upload has failed less than uploadRetryDelay ago.

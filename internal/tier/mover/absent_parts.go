@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 )
 
@@ -23,8 +22,7 @@ func (m *Mover) runAbsenceUpdates(ctx context.Context) {
 	var wasAccepted bool
 	var nextTime, retryTime time.Time // Of the next pass. The latter applies after a failure or a comparison.
 	m.repeat(ctx, acceptancePollFactor*m.options.PollInterval, "state the loss of objects", func(ctx context.Context) error {
-		state := m.Catalog.State()
-		if !m.hasBucket || !m.isPlanner() || state.GetClusterVersion() < model.Version060 {
+		if !m.hasBucket || !m.isPlanner() {
 			nextTime = time.Time{}
 			m.omittedParts.Store(nil)
 			return nil

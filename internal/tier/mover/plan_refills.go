@@ -64,7 +64,7 @@ func (p *pass) planRefills() {
 }
 
 func (p *pass) listRefills() (refills []refill) {
-	if p.Catalog.State().GetClusterVersion() < model.Version050 || p.isBucketMissing {
+	if p.isBucketMissing {
 		return nil
 	}
 	// A part gets no file in a tier that it is about to leave.

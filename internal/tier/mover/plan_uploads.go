@@ -24,9 +24,6 @@ const (
 // planThirdFiles gives the parts without an object a third file, from the newest. It leaves a part to its upload while
 // uploads succeed, or else an upgrade would copy all parts.
 func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
-	if p.thirdFilePolicy == bucket.NoThirdFile {
-		return
-	}
 	unplacedCount, isBusy, isSpare := 0, p.isClusterBusy(), p.thirdFilePolicy == bucket.SpareThirdFile
 	canUpload := p.bucket.IsWriteThrough() && p.uploadFailure.count == 0
 	for _, entry := range slices.Backward(diskParts) {

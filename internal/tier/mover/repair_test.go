@@ -47,15 +47,13 @@ func TestMoveOfASecondPlannerIsRefused(t *testing.T) {
 
 func TestRepairAvoidsADiskThatRefusesCopies(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		version                         model.ClusterVersion
 		nodeCount, lostCount, partCount int
 	}{
-		"second file at 0.5.0": {model.Version050, 3, 1, 5},
-		"second file":          {model.MaxClusterVersion, 4, 2, 1},
-		"third file":           {model.MaxClusterVersion, 4, 1, 5},
+		"second file": {4, 2, 1},
+		"third file":  {4, 1, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newTestClusterAtVersion(t, testCase.version, longHotAge,
+			c := newTestCluster(t, longHotAge,
 				repeatNode(testCase.nodeCount, nodeConfig{roles: hotAndWarm, lacksObjectStore: true, zone: "first"})...)
 			c.createRewrittenParts(testCase.partCount)
 			// The catalog prefers this node for its zone, but no write to it succeeds.
@@ -127,28 +125,17 @@ func (c *testCluster) flipBit(location catalog.Location, offset int64) {
 }
 
 func TestCorruptFileBesideALostNodeLosesNoRow(t *testing.T) {
-	for _, stage := range []string{"flushed", "merged without a bucket", "warm without a bucket", "upgraded"} {
+	for _, stage := range []string{"flushed", "merged without a bucket", "warm without a bucket"} {
 		t.Run(stage, func(t *testing.T) {
-			version := model.MaxClusterVersion
-			if stage == "upgraded" {
-				version = model.Version050
-			}
-			c := newTestClusterAtVersion(t, version, Options{ScrubInterval: time.Hour, MergeDelay: time.Hour},
+			c := newTestCluster(t, Options{ScrubInterval: time.Hour, MergeDelay: time.Hour},
 				repeatNode(3, nodeConfig{roles: hotAndWarm, lacksObjectStore: stage != "flushed"})...)
 			c.flush(0, c.buildBlock("a", 0, 100))
 			if stage != "flushed" {
 				c.compact()
 			}
-			switch stage {
-			case "warm without a bucket":
+			if stage == "warm without a bucket" {
 				c.advanceTime(7 * time.Hour)
 				c.waitUntil("the part is warm", func() bool { return c.listLiveParts()[0].GetTier() == model.Warm })
-			case "upgraded":
-				if c.runPlannerPass(); len(c.listLiveParts()[0].Locations) != placer.MinFileCount {
-					t.Fatalf("locations=%+v before the finalization, expected two", c.listLiveParts()[0].Locations)
-				}
-				c.mustCommit(catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
-				c.waitUntil("the part has three files", func() bool { return len(c.listLiveParts()[0].Locations) == 3 })
 			}
 			entry := c.listLiveParts()[0]
 			c.flipBit(entry.Locations[0], (entry.SizeBytes-entry.TailBytes)/4)

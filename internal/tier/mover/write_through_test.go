@@ -230,19 +230,6 @@ func TestPartsOfABucketOutageLeaveTheHotTierAndAreUploadedLater(t *testing.T) {
 	c.verifyNewestRows(c.nodes[1])
 }
 
-func TestExistingPartsAreUploadedAfterTheUpgrade(t *testing.T) {
-	c := newTestClusterAtVersion(t, model.Version040, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	c.createRewrittenParts(5)
-	c.runPlannerPass()
-	if parts := c.state.ListParts((*catalog.Part).HasObject); len(parts) > 0 {
-		t.Fatalf("a part has locations=%+v, which a node of 0.4.0 cannot plan", parts[0].Locations)
-	}
-	c.mustCommit(catalog.Command{RaiseVersion: &catalog.RaiseVersionCommand{}})
-	c.waitForAllParts("every part is uploaded", hasFinalCopies)
-	c.waitUntilOnlyLiveCopiesRemain()
-	c.verifyNewestRows(c.nodes[0])
-}
-
 var objectDamages = map[string]func(path string) error{
 	"missing":   os.Remove,
 	"truncated": func(path string) error { return os.Truncate(path, 100) },
