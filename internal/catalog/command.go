@@ -60,6 +60,8 @@ type Command struct {
 	ExtendPin      *ExtendPinCommand      `cbor:",omitempty"`
 	Release        *ReleaseCommand        `cbor:",omitempty"`
 	Hold           *Layout                `cbor:",omitempty"` // Retains its files for another RecentEpochLifetime.
+
+	PublishAnalysis *PublishAnalysisCommand `cbor:",omitempty"`
 }
 
 // AddCopyIDGap gives a random gap to the commands after which two catalogs can have the same next copy ID: an import,

@@ -52,6 +52,7 @@ func (c *contents) sealEpoch(command *SealCommand) {
 	c.expireHolds()
 	c.trimRefusals(c.getEpoch(epoch.Number - 1))
 	c.expireEpochs()
+	c.expireAnalyses()
 	if epoch.Number%collectionPeriod == 0 {
 		c.collectGarbage()
 	}

@@ -76,6 +76,8 @@ type Erasure struct {
 	// BarrierEpoch is the first epoch that reads no unmasked row of the scans that have ended. In DeletingCopies, it
 	// is at least that of findLastExpiryEpoch.
 	BarrierEpoch model.EpochNumber `cbor:",omitempty"`
+	// FirstAnalysisEpoch is the first epoch whose Analysis has no unmasked value. It is zero before model.Version070.
+	FirstAnalysisEpoch model.EpochNumber `cbor:",omitempty"`
 	// MaskedEpoch is set in DeletingCopies. A part that has ended later has no unmasked row.
 	MaskedEpoch model.EpochNumber `cbor:",omitempty"`
 	// DeletionIndex is the catalog index at which DeletingCopies has begun, from model.Version060 on. No log or backup
@@ -402,6 +404,7 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 			erasure.RowsMaskedAt = c.getImportTime()
 		}
 		erasure.BarrierEpoch = max(erasure.BarrierEpoch, erasure.LastChangeEpoch)
+		c.eraseAnalyses(erasure)
 		for _, part := range c.parts.ended { // No scan has read a part that expired before it.
 			if !part.IsMerged && erasure.GetScanSelector().Matches(part) {
 				erasure.BarrierEpoch = max(erasure.BarrierEpoch, part.EndEpoch)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -88,6 +89,7 @@ func (c *contents) importParts(command *ImportCommand) error {
 	c.ImportedClusters, c.StagedImport = append(slices.Clip(c.ImportedClusters), command.SourceCluster), nil
 	c.cancelRestorePoint() // Its backup would name the source cluster without having its parts.
 	c.restartErasures()
+	c.invalidateAnalyses(slices.Collect(maps.Keys(c.Analyses))...)
 	isIndexed := len(chunks)+len(command.Parts) == 0 && c.ClusterVersion >= model.Version050
 	c.Erasures = slices.Concat(command.Erasures, c.Erasures)
 	c.Backups.IssuedCopies.addRanges(command.IssuedCopies...)

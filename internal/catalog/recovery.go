@@ -248,7 +248,7 @@ func (c *contents) recoverShards(command *RecoverCommand) *Epoch {
 func (c *contents) replaceEpochs(epoch *Epoch) {
 	c.epochs, c.unpinnedEpochs = []*Epoch{epoch}, map[model.EpochNumber]*Epoch{epoch.Number: epoch}
 	c.pins, c.pinGroupCounts, c.Holds = map[string]tenantPins{}, map[model.EpochNumber]int{}, nil
-	c.SpreadTenants = maps.Clone(c.SpreadTenants)
+	c.Analyses, c.SpreadTenants = nil, maps.Clone(c.SpreadTenants)
 	for name, tenant := range c.SpreadTenants {
 		tenant.HeldEpoch = 0
 		c.SpreadTenants[name] = tenant

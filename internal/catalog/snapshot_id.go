@@ -119,18 +119,26 @@ func (s *State) CheckHistory(tenant string, reference SnapshotReference) error {
 	return nil
 }
 
-// findSnapshot returns the Epoch and ExpiresAt of a snapshot, or the zero value.
+// findSnapshot returns the Epoch, ExpiresAt, Delay and Analysis of a snapshot, or the zero value.
 func (s *State) findSnapshot(tenant string, reference SnapshotReference) Snapshot {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if epoch := s.getTenantEpoch(tenant, reference.UnpinnedEpoch); epoch != nil {
+	snapshot := s.resolveReference(tenant, reference)
+	if snapshot.Epoch != nil {
+		snapshot.Analysis = s.findFreshAnalysis(tenant, snapshot.Epoch)
+	}
+	return snapshot
+}
+
+func (c *contents) resolveReference(tenant string, reference SnapshotReference) Snapshot {
+	if epoch := c.getTenantEpoch(tenant, reference.UnpinnedEpoch); epoch != nil {
 		return Snapshot{Epoch: epoch, ExpiresAt: epoch.SealedAt + int64(RecentEpochLifetime), Delay: reference.Delay}
 	}
-	pins := s.pins[tenant]
+	pins := c.pins[tenant]
 	if groupIndex, batchIndex, exists := pins.findPin(reference.CatalogIndex, reference.Ordinal); exists {
 		group := &pins.Groups[groupIndex]
 		batch := &group.Batches[batchIndex]
-		return Snapshot{Epoch: s.getEpoch(group.Epoch), ExpiresAt: pins.getExpiryTime(*batch, reference.Ordinal), Delay: batch.Delay}
+		return Snapshot{Epoch: c.getEpoch(group.Epoch), ExpiresAt: pins.getExpiryTime(*batch, reference.Ordinal), Delay: batch.Delay}
 	}
 	return Snapshot{}
 }

@@ -94,6 +94,9 @@ type scalars struct {
 	RevokedTokens   []RevokedToken   `cbor:",omitempty"` // Sorted by digest. An update replaces the slice.
 	RevocationIndex uint64           `cbor:",omitempty"` // Of the last RevokeToken.
 	Erasures        []Erasure        `cbor:",omitempty"` // An update replaces the slice.
+
+	Analyses         map[string][]*Analysis `cbor:",omitempty"` // See ListAnalyses. An update replaces the map.
+	MinAnalysisEpoch model.EpochNumber      `cbor:",omitempty"` // See invalidateAnalyses.
 }
 
 // NewState returns the state before the first command.
@@ -257,6 +260,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		c.updateRestorePoint(command.RestorePoint)
 	case command.ConfirmDeleted != nil:
 		c.confirmDeleted(command.ConfirmDeleted.Copies)
+	case command.PublishAnalysis != nil:
+		err = c.publishAnalysis(command.PublishAnalysis)
 	case command.Pin != nil:
 		result.PinCount, err = c.pinEpoch(command.Pin)
 	case command.ExtendPin != nil:

@@ -21,6 +21,9 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
+	if c.PublishAnalysis != nil {
+		return model.Version070
+	}
 	if c.LateBatches != nil || c.Recover != nil && c.Recover.LaterRules != nil || c.Erasure.needsVersion060() ||
 		c.Seal != nil && slices.ContainsFunc(c.Seal.Shards, func(report ShardReport) bool { return report.Term != 0 }) {
 		return model.Version060

@@ -109,6 +109,11 @@ func (c *catalogAccess) UpdateErasure(ctx context.Context, command catalog.Erasu
 	return c.commit(ctx, catalog.Command{Erasure: &command})
 }
 
+// PublishAnalysis returns CodeConflict if the analysis is outdated.
+func (c *catalogAccess) PublishAnalysis(ctx context.Context, command catalog.PublishAnalysisCommand) error {
+	return c.commit(ctx, catalog.Command{PublishAnalysis: &command})
+}
+
 // ConfirmDeleted removes deleted copies from the garbage list.
 func (c *catalogAccess) ConfirmDeleted(ctx context.Context, copies []model.CopyID) error {
 	return c.commit(ctx, catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: copies}})

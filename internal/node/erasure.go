@@ -48,7 +48,7 @@ func (n *node) eraseDerivedData(ctx context.Context, running catalog.Erasure, ma
 	if running.HasRuleFileMatches { // Each evaluation copies the value from the file again, so a wait would not end.
 		err = nil
 	}
-	return cmp.Or(n.rollups.PurgeErasure(running), n.lookups.CheckErasure(ctx, &running),
+	return cmp.Or(n.rollups.PurgeErasure(running), n.lookups.CheckErasure(ctx, &running), n.analyses.PurgeErasure(running),
 		n.incidents.MaskIncidents(ctx, running.Selector.Tenant, masker), err)
 }
 

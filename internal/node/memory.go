@@ -10,6 +10,7 @@ const (
 	queryCachePercent      = 5
 	coverageCachePercent   = 2
 	findingCachePercent    = 1
+	analysisCachePercent   = 1
 	manifestCachePercent   = 1
 	batchIndexCachePercent = 1
 )

@@ -33,6 +33,7 @@ import (
 	"github.com/epochstore/epochstore/internal/incident"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/investigate/analysisstore"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/lookup"
 	"github.com/epochstore/epochstore/internal/model"
@@ -80,6 +81,7 @@ type services struct {
 	coverage       *coverage.Service
 	queries        *query.Engine
 	rollups        *rollup.Store
+	analyses       *analysisstore.Store[analysisRecord]
 	investigations *investigate.Service
 	promQL         *promquery.Engine
 	logQL          *logql.Engine
@@ -123,6 +125,7 @@ func (n *node) createServices() error {
 		CacheBytes: n.getMemoryShare(coverageCachePercent),
 	})
 	n.connectBackups()
+	n.createAnalysisStore()
 	n.queries = query.NewEngine(query.Options{
 		Transport: n.transport, Catalog: n.control, Logs: n.shards, Parts: n.store, Registerer: n.registry,
 		CacheBytes: n.getMemoryShare(queryCachePercent),
@@ -253,6 +256,7 @@ func (n *node) runServices(ctx context.Context) {
 		tasks.Go(func() { n.backups.RunSweeps(ctx, n.control.IsLeader, n.options.Logger) })
 	}
 	tasks.Go(func() { n.erasures.Run(ctx) })
+	tasks.Go(func() { n.analyses.Run(ctx) })
 	tasks.Go(func() { n.purgeExpiredEntries(ctx) })
 	tasks.Go(func() { n.lookups.Run(ctx) })
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
@@ -284,6 +288,7 @@ func (n *node) clearCaches() {
 	n.rollups.ClearCaches()
 	n.investigations.ClearCaches()
 	n.coverage.ClearCaches()
+	n.analyses.ClearCaches()
 }
 
 func (n *node) compact(ctx context.Context) error {
