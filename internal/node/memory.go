@@ -10,13 +10,15 @@ const (
 	queryCachePercent      = 5
 	coverageCachePercent   = 2
 	findingCachePercent    = 1
-	analysisCachePercent   = 1
 	manifestCachePercent   = 1
 	batchIndexCachePercent = 1
 )
 
 // symptomIndexPercent limits the findings of investigations, within rollupPercent.
 const symptomIndexPercent = 1
+
+// analysisCachePercent limits the decoded analysis records, within rollupPercent.
+const analysisCachePercent = 1
 
 // spareBufferPercent limits the buffers that part writers keep for the next, within the share that is not counted.
 const spareBufferPercent = 6

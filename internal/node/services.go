@@ -146,7 +146,7 @@ func (n *node) createServices() error {
 	n.rollups = rollup.NewStore(rollup.Options{
 		Directory: n.directory.getPath(rollupsDirectoryName), Transport: n.transport, Catalog: n.control,
 		Queries: n.queries, Logs: n.shards, Parts: n.store, Bucket: derivedBucket, Logger: logger, Registerer: n.registry,
-		MemoryBytes:  n.getMemoryShare(rollupPercent - symptomIndexPercent),
+		MemoryBytes:  n.getMemoryShare(rollupPercent - symptomIndexPercent - analysisCachePercent),
 		GetDiskBytes: func() int64 { return n.store.GetDiskUsage().CapacityBytes / rollupDiskDivisor },
 	})
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
