@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -17,7 +18,8 @@ const (
 	// killDelay lets the requests reach the node before it is killed.
 	killDelay = 20 * time.Millisecond
 	// idleDuration is one metrics interval and one step of the rollups.
-	idleDuration = 10 * time.Second
+	idleDuration       = 10 * time.Second
+	sustainedUserCount = 1000
 )
 
 // investigationCases lists the values of --cases in their default order. docs/benchmarks.md describes them.
@@ -33,7 +35,7 @@ func (b *mainJob) measureCase(ctx context.Context, name string) error {
 	ages := b.load.baselineAges
 	rounds := roundSeries{name: name, count: b.repeatCount}
 	setRequests := func(kind requestKind, baselineAges []time.Duration) {
-		rounds.drawRequests = func() []client.InvestigationRequest {
+		rounds.drawRequests = func() []plannedRequest {
 			return b.requests.drawRequests(kind, b.requestCount, baselineAges)
 		}
 	}
@@ -66,9 +68,9 @@ func (b *mainJob) measureCase(ctx context.Context, name string) error {
 	case "long":
 		return b.measureLongWindows(ctx)
 	case "users", "sustained":
-		mix := userMix{userCount: b.requestCount}
+		mix := userMix{userCount: cmp.Or(b.userCount, b.requestCount)}
 		if name == "sustained" {
-			mix = userMix{userCount: b.userCount, omitsFleetWideWindows: true}
+			mix = userMix{userCount: cmp.Or(b.userCount, sustainedUserCount), omitsFleetWideWindows: true}
 		}
 		defer b.startProfiles(ctx, b.load.clientOptions, name, min(b.usersDuration, 20*time.Second))()
 		return b.runUsers(ctx, name, b.usersDuration, mix)
@@ -84,12 +86,13 @@ type roundSeries struct {
 	count           int
 	emptiesCaches   bool // Of every node, before each round. The kernel's page cache stays.
 	replaysEvidence bool // After the last round.
-	drawRequests    func() []client.InvestigationRequest
+	drawRequests    func() []plannedRequest
 }
 
 func (b *mainJob) measureRounds(ctx context.Context, rounds roundSeries) error {
 	var last round
 	for index := range rounds.count {
+		quietStart := b.monitor.scrapeNodes(ctx, machineMetricsPath, roundScrapeTimeout)
 		if err := admission.Sleep(ctx, b.roundInterval); err != nil {
 			return err
 		}
@@ -102,7 +105,7 @@ func (b *mainJob) measureRounds(ctx context.Context, rounds roundSeries) error {
 		if b.profileDirectory != "" {
 			time.Sleep(300 * time.Millisecond) // The profilers start in this time.
 		}
-		last = b.runRound(ctx, rounds.name, rounds.drawRequests(), func() {})
+		last = b.runRound(ctx, roundOptions{name: rounds.name, requests: rounds.drawRequests(), quietStart: quietStart})
 		waitForProfiles()
 	}
 	if rounds.replaysEvidence {
@@ -115,7 +118,7 @@ func (b *mainJob) measureRounds(ctx context.Context, rounds roundSeries) error {
 func (b *mainJob) measureIdleUsage(ctx context.Context) error {
 	defer b.startProfiles(ctx, b.load.clientOptions, "idle", idleDuration)()
 	for range b.repeatCount {
-		getUsage := startUsageMeasurement(ctx, b.load.clientOptions, roundScrapeTimeout)
+		getUsage := b.monitor.startUsageMeasurement(ctx, roundScrapeTimeout)
 		if err := admission.Sleep(ctx, idleDuration); err != nil {
 			return err
 		}
@@ -133,9 +136,9 @@ func (b *mainJob) emptyCaches(ctx context.Context) error {
 
 func (b *mainJob) measureSingleRequests(ctx context.Context) error {
 	for index, name := range []string{"alone, scoped", "alone, fleet-wide"} {
-		drawRequests := func() []client.InvestigationRequest {
+		drawRequests := func() []plannedRequest {
 			request := b.requests.drawRequest(requestOwnWindows, index == 1, b.load.baselineAges[:1])
-			return []client.InvestigationRequest{request}
+			return []plannedRequest{request}
 		}
 		rounds := roundSeries{name: name, count: b.repeatCount, emptiesCaches: true, drawRequests: drawRequests}
 		if err := b.measureRounds(ctx, rounds); err != nil {
@@ -147,9 +150,13 @@ func (b *mainJob) measureSingleRequests(ctx context.Context) error {
 
 func (b *mainJob) measureLongWindows(ctx context.Context) error {
 	for _, length := range b.load.longWindows {
+		if onset := b.load.onset; time.Since(onset) > length*9/10 {
+			return fmt.Errorf("the baselines of --long-windows=%s would overlap the incidents, whose onset=%s",
+				length, onset.Format(time.RFC3339))
+		}
 		rounds := roundSeries{
 			name: fmt.Sprint("long, ", length), count: b.repeatCount, emptiesCaches: true,
-			drawRequests: func() []client.InvestigationRequest {
+			drawRequests: func() []plannedRequest {
 				return b.requests.drawLongRequests(b.requestCount, length)
 			},
 		}
@@ -172,14 +179,15 @@ func (b *mainJob) measureNodeKills(ctx context.Context) error {
 		for index := range requests {
 			requests[index].Snapshot = snapshot.ID
 		}
-		current := b.runRound(ctx, "kill", requests, func() {
+		current := b.runRound(ctx, roundOptions{name: "kill", requests: requests, connection: b.client, afterStart: func() {
 			time.Sleep(killDelay)
 			b.cluster.Nodes[2*index%len(b.cluster.Nodes)].Kill()
-		})
+		}})
 		if err := b.recoverFromKill(ctx); err != nil {
 			return err
 		}
-		if err := compareAnswers(current, b.runRound(ctx, "kill, repeated", requests, func() {})); err != nil {
+		repeatedRound := b.runRound(ctx, roundOptions{name: "kill, repeated", requests: requests, connection: b.client})
+		if err := compareAnswers(current, repeatedRound); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log"
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/loadgen"
 )
@@ -17,6 +18,7 @@ type mainJobResults struct {
 	Acknowledgement       loadgen.LatencySummary `json:"acknowledgement"`
 	RoundAcknowledgement  loadgen.LatencySummary `json:"acknowledgement_during_rounds"`
 	ReplayedEvidenceCount int                    `json:"replayed_evidence_count"`
+	Intervals             []monitoredInterval    `json:"intervals"`
 }
 
 // addRound logs current, appends it to the named row and returns it. It is safe for concurrent use.
@@ -28,8 +30,12 @@ func (r *mainJobResults) addRound(name string, current round) round {
 		r.rowNames = append(r.rowNames, name)
 	}
 	storedRound := current
-	storedRound.requests, storedRound.results = nil, nil
+	storedRound.measurements = nil
 	r.Rounds[name] = append(r.Rounds[name], storedRound)
+	if current.All.Count > 0 {
+		title := fmt.Sprintf("%s, round %d, at %s", name, len(r.Rounds[name]), time.Now().Format(time.TimeOnly))
+		fmt.Println(current.formatBreakdown(title))
+	}
 	return current
 }
 
@@ -40,7 +46,7 @@ func (r *mainJobResults) checkAnswers() error {
 		for _, current := range rounds {
 			totals.WrongCount += current.WrongCount
 			totals.LaggingCount += current.LaggingCount
-			totals.FailedCount += current.FailedCount
+			totals.FailedCount += current.FailedCount + current.RefusedCount
 		}
 	}
 	if totals.WrongCount+totals.LaggingCount+totals.FailedCount == 0 {
@@ -51,19 +57,25 @@ func (r *mainJobResults) checkAnswers() error {
 }
 
 func (r *mainJobResults) printTable() {
-	fmt.Println("\n| Case | p99, ms | Scoped p99 | Fleet-wide p99 | p50 | CPU-s | Elections | Correct, % |")
-	fmt.Println("|---|---|---|---|---|---|---|---|")
+	fmt.Println("\n| Case | p99, ms | To a correct answer | Scoped p99 | Fleet-wide p99 | p50 | CPU-s | Beyond ingest " +
+		"| Elections | Correct, % | Projections, % |")
+	fmt.Println("|---|---|---|---|---|---|---|---|---|---|---|")
 	for _, name := range r.rowNames {
 		rounds := r.Rounds[name]
-		fmt.Printf("| %s | %s | %s | %s | %s | %s | %s | %s |\n", name,
-			formatRuns(rounds, "%.0f", func(r round) float64 { return r.All.P99Milliseconds }),
-			formatRuns(rounds, "%.0f", func(r round) float64 { return r.Scoped.P99Milliseconds }),
-			formatRuns(rounds, "%.0f", func(r round) float64 { return r.FleetWide.P99Milliseconds }),
-			formatRuns(rounds, "%.0f", func(r round) float64 { return r.All.P50Milliseconds }),
+		fmt.Printf("| %s | %s | %s | %s | %s | %s | %s | %s | %s | %s | %s |\n", name,
+			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.All.P99) }),
+			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.Correct.P99) }),
+			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.Scoped.P99) }),
+			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.FleetWide.P99) }),
+			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.All.P50) }),
 			formatRuns(rounds, "%.2f", func(r round) float64 { return r.Usage.CPUSeconds }),
+			formatRuns(rounds, "%.2f", func(r round) float64 { return r.AddedCPUSeconds }),
 			formatRuns(rounds, "%.0f", func(r round) float64 { return r.Usage.ElectionCount }),
 			formatRuns(rounds, "%.4g", func(r round) float64 {
 				return 100 * float64(r.CorrectCount) / float64(max(1, r.All.Count))
+			}),
+			formatRuns(rounds, "%.0f", func(r round) float64 {
+				return 100 * r.MethodCounts["projection"] / float64(max(1, r.All.Count))
 			}))
 	}
 	fmt.Printf("\nAcknowledgement without kills: %s\nOnly batches in flight during a round: %s\n",

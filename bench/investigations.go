@@ -26,6 +26,8 @@ const (
 	roundInProgress = math.MaxInt64
 	// maxPreparedAge keeps the youngest baseline of a prepared directory in the hot tier.
 	maxPreparedAge = 4 * time.Hour
+	// maxConnectionsPerNode keeps requests from waiting in the benchmark.
+	maxConnectionsPerNode = 4096
 )
 
 // mainJob measures concurrent investigations under live ingest.
@@ -45,13 +47,16 @@ type mainJob struct {
 	roundInterval     time.Duration
 	warmup            time.Duration
 
-	cluster  *localCluster // Nil with --url.
-	client   *client.Client
-	runner   *loadgen.Runner // Nil with --external-load.
-	requests *requestGenerator
-	results  mainJobResults
-	overload *overloadBenchmark // Nil outside that command.
-	zone     *zoneBenchmark     // Nil outside that command.
+	cluster *localCluster // Nil with --url.
+	client  *client.Client
+	// investigator is client without retries, so that each refusal counts.
+	investigator *client.Client
+	monitor      *monitor
+	runner       *loadgen.Runner // Nil with --external-load.
+	requests     *requestGenerator
+	results      mainJobResults
+	overload     *overloadBenchmark // Nil outside that command.
+	zone         *zoneBenchmark     // Nil outside that command.
 
 	isFaultFree           atomic.Bool
 	roundEndNanos         atomic.Int64
@@ -93,7 +98,7 @@ func newInvestigationsCommand() *cobra.Command {
 	flags.IntVar(&b.repeatCount, "repeats", 3, "rounds of each case")
 	flags.DurationVar(&b.roundInterval, "round-interval", 3*time.Second, "pause before each round")
 	flags.DurationVar(&b.usersDuration, "users-duration", time.Minute, "length of the cases users and sustained")
-	flags.IntVar(&b.userCount, "users", 1000, "users of the case sustained")
+	flags.IntVar(&b.userCount, "users", 0, "users of the cases users and sustained (default: --requests and 1,000)")
 	flags.DurationVar(&b.sessionDuration, "session-duration", 10*time.Minute, "length of the case session")
 	flags.DurationVar(&b.reportPeriod, "users-period", time.Minute,
 		"time that each figure of the cases users and sustained covers")
@@ -181,9 +186,19 @@ func (b *mainJob) runOnLocalCluster(ctx context.Context) error {
 	})
 }
 
+func (b *mainJob) createClients() error {
+	options := b.load.clientOptions
+	options.RetryTimeout, options.MaxConnectionsPerNode = -1, maxConnectionsPerNode
+	var errs [3]error
+	b.monitor = &monitor{}
+	b.client, errs[0] = client.New(b.load.clientOptions)
+	b.investigator, errs[1] = client.New(options)
+	b.monitor.scraper, errs[2] = newScraper(options)
+	return cmp.Or(errs[:]...)
+}
+
 func (b *mainJob) measureUnderLoad(ctx context.Context) (err error) {
-	b.client, err = client.New(b.load.clientOptions)
-	if err != nil {
+	if err := b.createClients(); err != nil {
 		return err
 	}
 	b.requests = newRequestGenerator(&b.load)
@@ -202,7 +217,13 @@ func (b *mainJob) measureUnderLoad(ctx context.Context) (err error) {
 		stopLoad = b.runner.Stop
 		group.Go(func() error { return runWithLog(groupContext, b.runner) })
 	}
+	monitorContext, stopMonitor := context.WithCancel(groupContext)
 	group.Go(func() error {
+		b.results.Intervals = b.monitor.logIntervals(monitorContext)
+		return nil
+	})
+	group.Go(func() error {
+		defer stopMonitor()
 		if err := b.waitForFirstWindow(groupContext); err != nil {
 			return err
 		}

@@ -19,7 +19,8 @@ func main() {
 	root.AddCommand(
 		newAllCommand(), newInvestigationsCommand(), newLoadCommand(), newIngestCommand(), newReadsCommand(),
 		newSoakCommand(), newStormCommand(), newCatalogCommand(), newBurstCommand(), newSenderCommand(),
-		newOverloadCommand(), newAggregationsCommand(), newZoneCommand(), newSteadyCommand(),
+		newOverloadCommand(), newAggregationsCommand(), newZoneCommand(), newSteadyCommand(), newMonitorCommand(),
+		newCountCommand(),
 	)
 	err := root.ExecuteContext(ctx)
 	stop()

@@ -23,7 +23,6 @@ const (
 	overloadCase = "overload"
 	// The concurrency per node at which a closed loop saturates a cluster.
 	saturatingInvestigationCount, saturatingReadCount = 32, 3
-	maxOverloadConnectionsPerNode                     = 4096
 )
 
 // overloadBenchmark measures the capacity for investigations and for other reads, and then offers a multiple of both.
@@ -32,7 +31,6 @@ type overloadBenchmark struct {
 	factor                        float64
 	duration, calibrationDuration time.Duration
 
-	client  *client.Client // Without retries.
 	current atomic.Pointer[overloadPhase]
 }
 
@@ -100,7 +98,7 @@ func (b *overloadBenchmark) sendInvestigation(ctx context.Context) {
 	defer cancel()
 	request := b.job.requests.drawRequest(requestOwnWindows, rand.IntN(fleetWideInterval) == 0, b.job.load.baselineAges)
 	startTime := time.Now()
-	result, err := b.client.Investigate(ctx, request)
+	result, err := b.job.investigator.Investigate(ctx, request.InvestigationRequest)
 	recorder := &b.current.Load().investigations
 	recorder.recordOutcome(time.Since(startTime), err)
 	if err != nil {
@@ -124,7 +122,7 @@ func (b *overloadBenchmark) sendRead(ctx context.Context) {
 	var err error
 	switch unique := rand.Int(); unique % 3 {
 	case 0:
-		_, err = b.client.Call(ctx, http.MethodPost, "/api/v1/query", map[string]any{
+		_, err = b.job.investigator.Call(ctx, http.MethodPost, "/api/v1/query", map[string]any{
 			"signal": "logs", "start": parameters.Get("start"), "end": parameters.Get("end"),
 			"filter": []any{map[string]string{"field": "body", "op": "regex",
 				"value": fmt.Sprint(`\d{16}|x`, unique)}},
@@ -133,10 +131,10 @@ func (b *overloadBenchmark) sendRead(ctx context.Context) {
 	case 1:
 		parameters.Set("query",
 			fmt.Sprintf(`sum by (level) (count_over_time({} | logfmt | __error__="" | x!="%d" [30s]))`, unique))
-		_, err = b.client.Call(ctx, http.MethodGet, "/loki/api/v1/query_range?"+parameters.Encode(), nil, nil)
+		_, err = b.job.investigator.Call(ctx, http.MethodGet, "/loki/api/v1/query_range?"+parameters.Encode(), nil, nil)
 	default:
 		parameters.Set("query", fmt.Sprintf(`count by (job) ({job=~".+", x!="%d"})`, unique))
-		_, err = b.client.Call(ctx, http.MethodGet, "/prometheus/api/v1/query_range?"+parameters.Encode(), nil, nil)
+		_, err = b.job.investigator.Call(ctx, http.MethodGet, "/prometheus/api/v1/query_range?"+parameters.Encode(), nil, nil)
 	}
 	b.current.Load().reads.recordOutcome(time.Since(startTime), err)
 }
@@ -172,7 +170,7 @@ func startOpenLoop(ctx context.Context, ratePerSecond float64, send func(context
 
 // measurePhase prints one row.
 func (b *overloadBenchmark) measurePhase(ctx context.Context, name string) *overloadPhase {
-	phase, getUsage := &overloadPhase{}, startUsageMeasurement(ctx, b.job.load.clientOptions, periodScrapeTimeout)
+	phase, getUsage := &overloadPhase{}, b.job.monitor.startUsageMeasurement(ctx, periodScrapeTimeout)
 	b.current.Store(phase)
 	_ = admission.Sleep(ctx, b.calibrationDuration) // The caller reports the end of ctx.
 	b.current.Store(&overloadPhase{})
@@ -184,14 +182,8 @@ func (b *overloadBenchmark) measurePhase(ctx context.Context, name string) *over
 	return phase
 }
 
-func (b *overloadBenchmark) measurePhases(ctx context.Context) (err error) {
+func (b *overloadBenchmark) measurePhases(ctx context.Context) error {
 	options := b.job.load.clientOptions
-	options.RetryTimeout, options.MaxConnectionsPerNode = -1, maxOverloadConnectionsPerNode
-	b.client, err = client.New(options)
-	if err != nil {
-		return err
-	}
-	defer b.client.Close()
 	fmt.Println("| Phase | Acknowledgement p50 / p99, ms | Investigations/s, p99 ms | Refused/s, p99 ms " +
 		"| Failed, wrong | Reads/s, p99 ms | Refused/s, p99 ms | Failed, wrong " +
 		"| Cores | RSS, GiB | Elections | Nodes scraped |")
@@ -208,7 +200,7 @@ func (b *overloadBenchmark) measurePhases(ctx context.Context) (err error) {
 	if readRate == 0 || investigationRate == 0 {
 		return fmt.Errorf("read_rate=%g and investigation_rate=%g, expected both above 0", readRate, investigationRate)
 	}
-	getUsage := startUsageMeasurement(ctx, options, periodScrapeTimeout)
+	getUsage := b.job.monitor.startUsageMeasurement(ctx, periodScrapeTimeout)
 	stopReads := startOpenLoop(ctx, b.factor*readRate, b.sendRead)
 	stopInvestigations := startOpenLoop(ctx, b.factor*investigationRate, b.sendInvestigation)
 	defer b.job.startProfiles(ctx, options, overloadCase, b.calibrationDuration)()

@@ -80,18 +80,18 @@ func (j *peerJob) runRound(ctx context.Context, requestCount int) (round, error)
 	processes := []*devcluster.Process{
 		j.servers[model.Metrics].Process, j.servers[model.Traces].Process, j.servers[model.Logs].Process,
 	}
-	var recorder roundRecorder
+	var recorder measurementRecorder
 	var group errgroup.Group
 	requests := j.requests.drawRequests(requestShiftedWindows, requestCount, j.load.baselineAges)
 	startCPUSeconds, startTime := getCPUSeconds(processes...), time.Now()
 	for _, request := range requests {
 		group.Go(func() error {
-			defer func() { recorder.recordLatency(request, time.Since(startTime)) }()
+			defer func() { recorder.addMeasurement(measurement{request: request, latency: time.Since(startTime)}) }()
 			return j.investigate(ctx, j.load.fleet.ListScope(request.Service))
 		})
 	}
 	err := group.Wait()
-	return recorder.summarize(clusterUsage{
+	return summarizeMeasurements(recorder.measurements, clusterUsage{
 		Seconds: time.Since(startTime).Seconds(), NodeCount: len(processes),
 		CPUSeconds: getCPUSeconds(processes...) - startCPUSeconds,
 	}), err

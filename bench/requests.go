@@ -36,6 +36,12 @@ const (
 	requestDefaultWindows
 )
 
+// plannedRequest is a request with the name of its row in the breakdown of a round.
+type plannedRequest struct {
+	client.InvestigationRequest
+	kind string
+}
+
 // requestGenerator draws investigation requests. It is safe for concurrent use.
 type requestGenerator struct {
 	*workload
@@ -93,11 +99,15 @@ func (g *requestGenerator) drawServiceLocked() string {
 // drawRequest returns a request whose current window ends shortly before now, with a baseline of one of baselineAges.
 func (g *requestGenerator) drawRequest(
 	kind requestKind, isFleetWide bool, baselineAges []time.Duration,
-) (request client.InvestigationRequest) {
+) (request plannedRequest) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	request.kind = "fleet-wide"
 	if !isFleetWide {
-		request.Service = g.drawServiceLocked()
+		request.Service, request.kind = g.drawServiceLocked(), "healthy scope"
+		if len(g.expectedCauses[request.Service]) > 0 {
+			request.kind = "incident in scope"
+		}
 	}
 	if kind == requestServiceOnly || kind == requestDefaultWindows {
 		return request
@@ -118,8 +128,8 @@ func (g *requestGenerator) drawRequest(
 
 func (g *requestGenerator) drawRequests(
 	kind requestKind, count int, baselineAges []time.Duration,
-) []client.InvestigationRequest {
-	requests := make([]client.InvestigationRequest, count)
+) []plannedRequest {
+	requests := make([]plannedRequest, count)
 	for index := range requests {
 		isFleetWide := kind != requestServiceOnly && index%fleetWideInterval == fleetWideInterval-1
 		requests[index] = g.drawRequest(kind, isFleetWide, baselineAges)
@@ -128,7 +138,7 @@ func (g *requestGenerator) drawRequests(
 }
 
 // drawLongRequests returns requests with adjacent windows of 90 to 100% of length, both in the live range.
-func (g *requestGenerator) drawLongRequests(count int, length time.Duration) []client.InvestigationRequest {
+func (g *requestGenerator) drawLongRequests(count int, length time.Duration) []plannedRequest {
 	requests := g.drawRequests(requestOwnWindows, count, g.baselineAges)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -156,7 +166,7 @@ func (g *requestGenerator) hasHealthyVerdict(result client.Investigation) bool {
 
 // checkAnswer requires every injected cause in the request's scope and no other service, or hasHealthyVerdict if there
 // is none.
-func (g *requestGenerator) checkAnswer(request client.InvestigationRequest, result client.Investigation) error {
+func (g *requestGenerator) checkAnswer(request plannedRequest, result client.Investigation) error {
 	expected := g.expectedCauses[request.Service]
 	missing := slices.DeleteFunc(slices.Clone(expected), func(cause loadgen.Cause) bool {
 		return slices.ContainsFunc(result.Causes, cause.MatchesReported)

@@ -46,34 +46,35 @@ func listFollowUpQueries() []followUpQuery {
 // the snapshot of its result, beside --repeats rounds of new requests. Finally it repeats its first request.
 func (b *mainJob) measureSessions(ctx context.Context) error {
 	requests := b.requests.drawRequests(requestDefaultWindows, b.requestCount, nil)
-	firstRound := b.runRound(ctx, "session, start", requests, func() {})
+	firstRound := b.runRound(ctx, roundOptions{name: "session, start", requests: requests})
 	endTime := time.Now().Add(b.sessionDuration)
-	getUsage := startUsageMeasurement(ctx, b.load.clientOptions, roundScrapeTimeout)
+	getUsage := b.monitor.startUsageMeasurement(ctx, roundScrapeTimeout)
 	var users sync.WaitGroup
-	var recorder roundRecorder
-	for index, result := range firstRound.results {
+	var recorder measurementRecorder
+	for index := range requests {
+		result := firstRound.measurements[index].result
 		if requests[index].Snapshot = result.Snapshot; result.Snapshot != "" {
 			users.Go(func() { b.sendFollowUpQueries(ctx, &recorder, result, endTime) })
 		}
 	}
 	for range b.repeatCount {
 		if admission.Sleep(ctx, b.sessionDuration/time.Duration(b.repeatCount+1)) == nil {
-			b.runRound(ctx, "session, own",
-				b.requests.drawRequests(requestOwnWindows, b.requestCount, b.load.baselineAges), func() {})
+			ownRequests := b.requests.drawRequests(requestOwnWindows, b.requestCount, b.load.baselineAges)
+			b.runRound(ctx, roundOptions{name: "session, own", requests: ownRequests})
 		}
 	}
 	users.Wait()
-	b.results.addRound("session, follow-up queries", recorder.summarize(getUsage()))
+	b.results.addRound("session, follow-up queries", summarizeMeasurements(recorder.measurements, getUsage()))
 	if err := admission.Sleep(ctx, time.Until(endTime)); err != nil {
 		return err
 	}
 	defer b.startProfiles(ctx, b.load.clientOptions, "session", b.roundInterval)()
-	return compareAnswers(firstRound, b.runRound(ctx, "session, old snapshot", requests, func() {}))
+	return compareAnswers(firstRound, b.runRound(ctx, roundOptions{name: "session, old snapshot", requests: requests}))
 }
 
 // sendFollowUpQueries sends a query about every meanUserInterval until endTime. Each answer counts as correct.
 func (b *mainJob) sendFollowUpQueries(
-	ctx context.Context, recorder *roundRecorder, result client.Investigation, endTime time.Time,
+	ctx context.Context, recorder *measurementRecorder, result client.Investigation, endTime time.Time,
 ) {
 	queries := listFollowUpQueries()
 	for {
@@ -95,13 +96,10 @@ func (b *mainJob) sendFollowUpQueries(
 		}
 		queryContext, cancel := context.WithTimeout(ctx, answerTimeout)
 		startTime := time.Now()
-		_, err := b.client.Query(queryContext, request)
+		_, err := b.investigator.Query(queryContext, request)
 		cancel()
-		recorder.recordLatency(scope, time.Since(startTime))
-		counter := &recorder.totals.CorrectCount
-		if err != nil {
-			counter = &recorder.totals.FailedCount
-		}
-		recorder.recordOutcome(counter, err)
+		m := measurement{request: scope, latency: time.Since(startTime)}
+		m.setError(err)
+		recorder.addMeasurement(m)
 	}
 }

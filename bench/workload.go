@@ -11,19 +11,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
 const (
 	// windowMargin is the data beyond the window length, within which the requests shift their windows.
-	windowMargin     = time.Minute
-	progressInterval = 10 * time.Second
+	windowMargin = time.Minute
 	// minDefaultServiceCount leaves room for a dozen independent incidents.
 	minDefaultServiceCount = 480
 	// preferredIncidentRequestRate, per second, makes a fault on one host of the service observable. If too few services
@@ -57,6 +54,7 @@ type workload struct {
 	fleet          *loadgen.Fleet
 	liveStart      time.Time
 	baselineOrigin time.Time // The baselines start at this time minus their age.
+	onset          time.Time
 	incidents      []*loadgen.Incident
 }
 
@@ -142,7 +140,25 @@ func (w *workload) plan() error {
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	return w.planIncidents(w.liveStart.Add(w.getHistoryLength() - w.getGatewayDelay() - w.window/3))
+	w.onset = w.liveStart.Add(w.getHistoryLength() - w.getGatewayDelay() - w.window/3)
+	if err := w.checkBaselines(); err != nil {
+		return err
+	}
+	return w.planIncidents(w.onset)
+}
+
+// checkBaselines refuses a baseline that ends after the onset, against which the ground truth would not hold.
+func (w *workload) checkBaselines() error {
+	if len(w.baselineAges) == 0 {
+		return errors.New("--baseline-ages is empty")
+	}
+	end := w.baselineOrigin.Add(w.getRangeLength() - w.baselineAges[0])
+	if overlap := end.Sub(w.onset); overlap > 0 {
+		return fmt.Errorf("the baseline of age=%s ends at %s, which is %s after the incidents' onset; "+
+			"move --baseline-origin back, or delay the onset with --long-windows=%s",
+			w.baselineAges[0], end.Format(time.RFC3339), overlap, w.window)
+	}
+	return nil
 }
 
 // planIncidents draws incidents of which none is in a service that another's faulty services call, directly or not.
@@ -221,100 +237,5 @@ func (w *workload) sendBaselines(ctx context.Context, partition loadgen.Partitio
 			return err
 		}
 	}
-	return nil
-}
-
-// runWithLog runs runner, and logs its progress at each progressInterval.
-func runWithLog(ctx context.Context, runner *loadgen.Runner) error {
-	logContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		var retryCount int64
-		for admission.Sleep(logContext, progressInterval) == nil {
-			report := runner.GetReport()
-			log.Printf("  load: generated %s; backlog %d batches; lag %.1f s; acknowledgement %s",
-				time.Duration(report.End-report.Start).Round(time.Second), report.BacklogBatches,
-				runner.GetMaxLag().Seconds(), runner.TakeRecentLatency())
-			if report.Retries > retryCount {
-				log.Printf("  load: %d retries; the last: %s", report.Retries-retryCount, report.LastRetryError)
-			}
-			retryCount = report.Retries
-		}
-	}()
-	return runner.Run(ctx)
-}
-
-func newLoadCommand() *cobra.Command {
-	var load workload
-	var partitionText, outputFile, session string
-	var sendsBaselines bool
-	var duration, resendOffset time.Duration
-	var maxBacklogBytes int64
-	command := &cobra.Command{
-		Use:   "load",
-		Short: `Send one partition of the main job's data to an existing cluster, for "investigations --external-load"`,
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			ctx := command.Context()
-			partition, err := loadgen.ParsePartition(partitionText)
-			if err != nil {
-				return err
-			}
-			if err := load.plan(); err != nil {
-				return err
-			}
-			if sendsBaselines {
-				return load.sendBaselines(ctx, partition)
-			}
-			options := load.newLiveOptions(partition)
-			options.Times.End, options.FreshnessInterval = load.liveStart.Add(duration).UnixNano(), time.Second
-			options.Session, options.MaxBacklogBytes = session, maxBacklogBytes
-			if resendOffset > 0 {
-				options.ResendTime = load.liveStart.Add(resendOffset)
-			}
-			runner, err := loadgen.NewRunner(load.fleet, options)
-			if err != nil {
-				return err
-			}
-			if err := runWithLog(ctx, runner); err != nil {
-				return err
-			}
-			if err := writeJSONFile(outputFile, runner.GetReport()); err != nil {
-				return err
-			}
-			return verifyLoad(ctx, runner)
-		},
-	}
-	load.register(command.Flags())
-	command.Flags().StringVar(&partitionText, "partition", "0/1", "index/count of the hosts to send")
-	command.Flags().BoolVar(&sendsBaselines, "baselines", false,
-		"backfill the baselines instead of sending the live range")
-	command.Flags().DurationVar(&duration, "duration", 25*time.Minute, "length of the live range")
-	command.Flags().DurationVar(&resendOffset, "resend-after", 0,
-		"time after --start at which every source resends its last 10 s at once")
-	command.Flags().Int64Var(&maxBacklogBytes, "max-backlog-bytes", 4<<30,
-		"limit of unacknowledged batches, at which one slow shard delays all sources")
-	command.Flags().StringVar(&session, "session", "", "source session; that of an interrupted run resumes it")
-	command.Flags().StringVar(&outputFile, "output", "", "write the report to this JSON file")
-	command.MarkFlagsRequiredTogether("url", "start")
-	return command
-}
-
-// verifyLoad prints the totals of a finished run and compares them with the store.
-func verifyLoad(ctx context.Context, runner *loadgen.Runner) error {
-	report := runner.GetReport()
-	fmt.Printf("Acknowledged: %d points, %d spans, %d log lines; %d retries, %d recognized duplicates\n",
-		report.Signals[model.Metrics].Records, report.Signals[model.Traces].Records, report.Signals[model.Logs].Records,
-		report.Retries, report.Duplicates)
-	if report.Freshness.Count > 0 {
-		fmt.Printf("Acknowledgement: %s\nFreshness: %s\n", report.AcknowledgementLatency, report.Freshness)
-	}
-	if report.ResentBatches > 0 {
-		fmt.Printf("Resent: %d batches in %.1f s, all duplicates\n", report.ResentBatches, report.ResendSeconds)
-	}
-	if err := runner.VerifyCounts(ctx); err != nil {
-		return err
-	}
-	fmt.Println("The store has exactly the acknowledged records.")
 	return nil
 }

@@ -18,14 +18,21 @@ type Report struct {
 	// AcknowledgementLatency is from the first attempt of a batch to its acknowledgement.
 	AcknowledgementLatency LatencySummary `json:"acknowledgement_latency"`
 	// Freshness is from the acknowledgement of a batch to a new snapshot that includes it.
-	Freshness      LatencySummary `json:"freshness"`
-	BacklogBatches int64          `json:"backlog_batches"` // Generated and not acknowledged.
-	BacklogBytes   int64          `json:"backlog_bytes"`
-	Duplicates     int64          `json:"duplicates"`               // Retries that the store recognized.
-	ResentBatches  int64          `json:"resent_batches,omitempty"` // See RunOptions.ResendTime.
-	ResendSeconds  float64        `json:"resend_seconds,omitempty"`
-	Retries        int64          `json:"retries"`
-	LastRetryError string         `json:"last_retry_error,omitempty"`
+	Freshness      LatencySummary  `json:"freshness"`
+	BacklogBatches int64           `json:"backlog_batches"` // Generated and not acknowledged.
+	BacklogBytes   int64           `json:"backlog_bytes"`
+	Duplicates     int64           `json:"duplicates"`               // Retries that the store recognized.
+	ResentBatches  int64           `json:"resent_batches,omitempty"` // See RunOptions.ResendTime.
+	ResendSeconds  float64         `json:"resend_seconds,omitempty"`
+	Retries        int64           `json:"retries"`
+	LastRetryError string          `json:"last_retry_error,omitempty"`
+	MaxDelay       GenerationDelay `json:"max_delay"`
+}
+
+// GenerationDelay is the most by which generation was behind the clock, after it had first reached the present.
+type GenerationDelay struct {
+	Own              time.Duration `json:"own_ns"`                // The generator lacked CPU time.
+	AfterFullBacklog time.Duration `json:"after_full_backlog_ns"` // It had waited for the store's acknowledgements.
 }
 
 // SignalTotals counts acknowledged batches.
@@ -96,7 +103,8 @@ type statistics struct {
 	freshness              LatencyRecorder
 
 	mutex         sync.Mutex
-	report        Report // Without Signals and the latencies.
+	report        Report          // Without Signals and the latencies.
+	recentDelay   GenerationDelay // Since TakeRecentDelay.
 	totals        [model.SignalCount]SignalTotals
 	commitIndexes map[model.ShardID]uint64
 }
@@ -117,6 +125,28 @@ func (r *Runner) GetReport() Report {
 
 // TakeRecentLatency returns the latency of the acknowledgements since its previous call.
 func (r *Runner) TakeRecentLatency() LatencySummary { return r.statistics.recentLatency.takeSummary() }
+
+// TakeRecentDelay returns the delay of generation since its previous call.
+func (r *Runner) TakeRecentDelay() GenerationDelay {
+	s := &r.statistics
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delay := s.recentDelay
+	s.recentDelay = GenerationDelay{}
+	return delay
+}
+
+func (s *statistics) recordDelay(delay time.Duration, hasWaitedForBacklog bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, maxDelay := range []*GenerationDelay{&s.report.MaxDelay, &s.recentDelay} {
+		if hasWaitedForBacklog {
+			maxDelay.AfterFullBacklog = max(maxDelay.AfterFullBacklog, delay)
+		} else {
+			maxDelay.Own = max(maxDelay.Own, delay)
+		}
+	}
+}
 
 func (s *statistics) recordProgress(timeNanos int64) {
 	s.mutex.Lock()

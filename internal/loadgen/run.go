@@ -58,6 +58,8 @@ type Runner struct {
 	streams    [][model.SignalCount]streamQueue // By source index.
 	statistics statistics
 	isLive     atomic.Bool // Whether generation has had to wait for the clock.
+	// hasWaitedForBacklog is whether MaxBacklogBytes was reached since generation was last on time.
+	hasWaitedForBacklog atomic.Bool
 	// delayedBatchCount is the part of the backlog that GenerateOptions.Lag still delays.
 	delayedBatchCount atomic.Int64
 	stopped           context.Context
@@ -130,6 +132,9 @@ func (r *Runner) Run(ctx context.Context) error {
 		r.statistics.recordProgress(endNanos - tickInterval)
 		if endNanos > time.Now().UnixNano() {
 			r.isLive.Store(true)
+			r.hasWaitedForBacklog.Store(false)
+		} else if r.isLive.Load() {
+			r.statistics.recordDelay(time.Since(time.Unix(0, endNanos)), r.hasWaitedForBacklog.Load())
 		}
 		timeout := 2 * metricInterval // A gateway that catches up fills its batches.
 		if r.isLive.Load() {
@@ -159,8 +164,11 @@ func (r *Runner) getBacklogCost(batch *Batch) int64 {
 
 // reserveBacklog waits for space for batch, which sendRequest releases.
 func (r *Runner) reserveBacklog(ctx context.Context, batch *Batch) error {
-	if err := r.backlog.Acquire(ctx, r.getBacklogCost(batch)); err != nil {
-		return err
+	if cost := r.getBacklogCost(batch); !r.backlog.TryAcquire(cost) {
+		r.hasWaitedForBacklog.Store(true)
+		if err := r.backlog.Acquire(ctx, cost); err != nil {
+			return err
+		}
 	}
 	r.statistics.recordEnqueued(batch)
 	if delay := time.Until(time.Unix(0, batch.SendTime)); delay > 0 {

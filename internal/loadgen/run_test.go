@@ -103,3 +103,29 @@ func TestGracePeriodStartsAtTheEndOfItsParent(t *testing.T) {
 		}
 	})
 }
+
+// slowStore acknowledges each batch after its duration.
+type slowStore time.Duration
+
+func (s slowStore) RoundTrip(*http.Request) (*http.Response, error) {
+	time.Sleep(time.Duration(s))
+	header := http.Header{"X-Batch-Status": {"stored"}}
+	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: http.NoBody}, nil
+}
+
+func TestRunnerDoesNotBlameItselfForTheDelayOfAFullBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := RunOptions{
+			Client:          client.Options{URLs: []string{"http://store.invalid"}, Transport: slowStore(400 * time.Millisecond)},
+			MaxBacklogBytes: 1,
+		}
+		options.WorkerCount = 1
+		options.Times = model.TimeRange{Start: time.Now().UnixNano(), End: time.Now().Add(30 * time.Second).UnixNano()}
+		runner, err := NewRunner(newTestFleet(t, Config{ServiceCount: 4, SeriesPerHost: 40}), options)
+		requireNoError(t, err)
+		requireNoError(t, runner.Run(t.Context()))
+		if delay := runner.TakeRecentDelay(); delay.Own != 0 || delay.AfterFullBacklog < time.Second {
+			t.Errorf("delay=%+v, expected none of its own, and over 1 s after a full backlog", delay)
+		}
+	})
+}
