@@ -22,7 +22,7 @@ func (n *node) createAlerting() (err error) {
 	n.ruler, err = ruler.NewService(ruler.Options{
 		Config: n.options.Config.Rules, Control: n.control, Transport: n.transport, Log: log, PromQL: n.promQL, LogQL: n.logQL,
 		Coverage: n.coverage, MemoryBytes: n.getMemoryShare(ruleResultPercent), Registerer: n.registry, Logger: n.options.Logger,
-		AcquireErasureMaskers: n.erasures.AcquireMaskers,
+		AcquireErasureMaskers: n.erasures.AcquireMaskers, Dial: n.options.Platform.Dial,
 	})
 	n.incidents = incident.NewService(incident.Options{
 		Config: &n.options.Config, Admission: n.admission, Control: n.control, Transport: n.transport, Log: log,

@@ -38,7 +38,11 @@ func (n *node) measureLatencies(ctx context.Context) {
 			}
 		}
 	})
-	n.latencies.Run(ctx, isDegraded)
+	if n.options.Platform.SharesProcess {
+		n.latencies.RunWithoutCPUProbe(ctx)
+	} else {
+		n.latencies.Run(ctx, isDegraded)
+	}
 }
 
 func (n *node) pingRandomPeer(ctx context.Context) {

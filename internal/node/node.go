@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -186,7 +187,7 @@ func (n *node) createTransport() {
 		Self:     model.Peer{ID: n.directory.identity.NodeID, Address: n.getAdvertisedAddress(n.listeners.rpc)},
 		Listener: n.listeners.rpc, ClusterID: n.directory.identity.ClusterID, Logger: n.options.Logger,
 		Admission: n.admission, MaxInFlightBytes: max(n.getMemoryShare(rpcLanePercent), minRPCLaneBytes),
-		Registerer: n.registry, NewTLSConfig: newTLSConfig,
+		Registerer: n.registry, NewTLSConfig: newTLSConfig, Dial: n.options.Platform.Dial,
 	})
 }
 
@@ -237,9 +238,9 @@ func (n *node) createControl() error {
 
 func (n *node) openHost() error {
 	options := consensus.Options{
-		Directory: n.directory.getPath(raftDirectoryName), Transport: n.transport, Logger: n.options.Logger,
+		Transport: n.transport, Logger: n.options.Logger,
 		Registerer: n.registry,
-		StampPath:  "/dev/shm/epochstore-" + n.transport.Self().ID.String(),
+		StampPath:  filepath.Join(n.options.Platform.StampDirectory, "epochstore-"+n.transport.Self().ID.String()),
 		NewStateMachine: func(group *consensus.Group) consensus.StateMachine {
 			if group.ID() == control.CatalogGroup {
 				return n.control.NewStateMachine(group)
@@ -254,7 +255,10 @@ func (n *node) openHost() error {
 	}
 	n.configureOutsideStamps(&options)
 	return retryRead(context.Background(), func() (err error) {
-		n.host, err = consensus.Open(options)
+		options.FileSystem, err = n.options.Platform.OpenLogDirectory(n.directory.getPath(raftDirectoryName))
+		if err == nil {
+			n.host, err = consensus.Open(options)
+		}
 		return err
 	}, n.directory.probeDevice)
 }

@@ -35,6 +35,7 @@ type Options struct {
 	MemoryBytes    int64  // Used if node.memory_bytes is not set. Default: a share of the machine's memory.
 	Config         config.Config
 	Logger         *slog.Logger
+	Platform       Platform
 }
 
 func (o *Options) applyDefaults() error {
@@ -52,6 +53,8 @@ func (o *Options) applyDefaults() error {
 	o.Name, o.AdvertiseHost = cmp.Or(o.Name, hostName), cmp.Or(o.AdvertiseHost, rpcHost, hostName)
 	o.Logger = cmp.Or(o.Logger, slog.Default()).With("node", o.Name)
 	o.Config.ObjectStore.URL = cmp.Or(o.ObjectStoreURL, o.Config.ObjectStore.URL)
+	o.Platform.applyDefaults()
+	o.Config.ObjectStore.Dial = o.Platform.Dial
 	o.MemoryBytes = cmp.Or(int64(o.Config.Node.MemoryBytes), o.MemoryBytes)
 	if o.MemoryBytes == 0 {
 		o.MemoryBytes, err = GetDefaultMemoryBytes()

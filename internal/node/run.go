@@ -36,7 +36,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := options.validate(); err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" && !options.Platform.SharesProcess {
 		tuningContext, stopTuning := context.WithCancel(ctx)
 		defer stopTuning()
 		go tuneGarbageCollection(tuningContext)

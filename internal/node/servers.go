@@ -14,7 +14,6 @@ import (
 	"github.com/epochstore/epochstore/internal/api"
 	"github.com/epochstore/epochstore/internal/api/clusterapi"
 	"github.com/epochstore/epochstore/internal/api/otlpapi"
-	"github.com/epochstore/epochstore/internal/fileutil"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
@@ -25,16 +24,16 @@ type listeners struct {
 }
 
 func (l *listeners) open(options Options) (err error) {
-	l.http, err = fileutil.ListenTCP(options.HTTPAddress)
+	l.http, err = options.Platform.Listen(options.HTTPAddress)
 	if err != nil {
 		return fmt.Errorf("http address: %w", err)
 	}
-	l.rpc, err = fileutil.ListenTCP(options.RPCAddress)
+	l.rpc, err = options.Platform.Listen(options.RPCAddress)
 	if err != nil {
 		return fmt.Errorf("rpc address: %w", err)
 	}
 	if options.GRPCAddress != "" {
-		l.grpc, err = fileutil.ListenTCP(options.GRPCAddress)
+		l.grpc, err = options.Platform.Listen(options.GRPCAddress)
 		if err != nil {
 			return fmt.Errorf("grpc address: %w", err)
 		}

@@ -161,7 +161,8 @@ func (b *diskBackend) PutObject(bucket, key string, _ map[string]string, input i
 	if _, err := file.Write(digest.Sum(nil)); err != nil {
 		return result, err
 	}
-	if err := file.Sync(); err != nil {
+	// hasSettled compares the time with time.Now, which is not the kernel's clock in virtual time.
+	if err := errors.Join(os.Chtimes(file.Name(), time.Time{}, time.Now()), file.Sync()); err != nil {
 		return result, err
 	}
 	if conditions == nil {

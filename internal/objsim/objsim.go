@@ -108,7 +108,12 @@ func Run(ctx context.Context, options Options) error {
 	}
 	slog.Info("object store simulator is listening",
 		"address", listener.Addr().String(), "directory", options.Directory)
-	httpServer := &http.Server{Handler: restrictHosts(server, listener.Addr().String()), ReadHeaderTimeout: time.Minute}
+	return server.Serve(ctx, listener)
+}
+
+// Serve answers the requests on listener and frees deleted objects until ctx is canceled, and then returns nil.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	httpServer := &http.Server{Handler: restrictHosts(s, listener.Addr().String()), ReadHeaderTimeout: time.Minute}
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- httpServer.Serve(listener) }()
 	ticker := time.NewTicker(time.Second)
@@ -118,7 +123,7 @@ func Run(ctx context.Context, options Options) error {
 		case err := <-serveErrors:
 			return err
 		case <-ticker.C:
-			server.backend.removeSettledDeletes()
+			s.backend.removeSettledDeletes()
 		case <-ctx.Done():
 			if err := httpServer.Close(); !errors.Is(err, net.ErrClosed) {
 				return err

@@ -95,6 +95,9 @@ func (o *Options) newEndpoint(rawURL string, authorities *certificates.Source) (
 	if err != nil {
 		return nil, fmt.Errorf("create transport for url=%q: %w", redactURL(rawURL), err)
 	}
+	if o.Dial != nil {
+		transport.DialContext, transport.Proxy = o.Dial, nil
+	}
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	options := minio.Options{
 		Creds: o.getCredentials(), Secure: parsedURL.isSecure, Region: parsedURL.region,

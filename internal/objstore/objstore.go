@@ -34,6 +34,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -69,6 +70,8 @@ type Options struct {
 	KMSKeyID   string `yaml:"kms_key_id"` // For "sse-kms". The default is the store's own key.
 	// RetryTimeout is the time after which a failing operation is not attempted again. The default is 30 s.
 	RetryTimeout time.Duration `yaml:"retry_timeout"`
+	// Dial, if not nil, opens every connection, and no proxy applies.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error) `yaml:"-"`
 }
 
 // Client is safe for concurrent use.

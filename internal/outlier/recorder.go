@@ -1,10 +1,12 @@
 package outlier
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -82,6 +84,13 @@ func (r *Recorder) GetReport() Report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.report
+}
+
+// RunWithoutCPUProbe updates the report until ctx ends, with no samples of the Scheduling and Processor signals.
+func (r *Recorder) RunWithoutCPUProbe(ctx context.Context) {
+	for admission.Sleep(ctx, intervalDuration) == nil {
+		r.endInterval(0, 0)
+	}
 }
 
 // endInterval updates the report. The process has used cpuTime during the interval, and its probe has waited

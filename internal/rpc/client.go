@@ -94,7 +94,7 @@ func (c *clientConnection) close(cause error) {
 }
 
 func (c *clientConnection) run() {
-	socket, err := new(net.Dialer).DialContext(c.ctx, "tcp", c.peer.Address)
+	socket, err := c.transport.options.Dial(c.ctx, "tcp", c.peer.Address)
 	if err != nil {
 		c.close(err)
 		return

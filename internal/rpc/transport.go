@@ -73,6 +73,8 @@ type Options struct {
 	Admission        *admission.Controller // Optional. Handlers run with the class and tenant of their caller.
 	Logger           *slog.Logger
 	Registerer       prometheus.Registerer // Optional.
+	// Dial connects to a peer. Default: TCP.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 type connectionKey struct {
@@ -115,6 +117,9 @@ func NewTransport(options Options) *Transport {
 	}
 	if options.MaxInFlightBytes == 0 {
 		options.MaxInFlightBytes = defaultMaxInFlightBytes
+	}
+	if options.Dial == nil {
+		options.Dial = new(net.Dialer).DialContext
 	}
 	if options.Logger == nil {
 		options.Logger = slog.Default()

@@ -54,7 +54,9 @@ type alertSender struct {
 	hasCatalog              func() bool // Whether this node would know of a new owner of its alerts.
 }
 
-func newAlertSender(options config.Rules, registerer prometheus.Registerer, logger *slog.Logger) (*alertSender, error) {
+func newAlertSender(
+	options config.Rules, dial commonconfig.DialContextFunc, registerer prometheus.Registerer, logger *slog.Logger,
+) (*alertSender, error) {
 	newCounter := func(name, help string) *prometheus.CounterVec {
 		return promauto.With(registerer).NewCounterVec(
 			prometheus.CounterOpts{Name: name, Help: help}, []string{"alertmanager"})
@@ -77,7 +79,8 @@ func newAlertSender(options config.Rules, registerer prometheus.Registerer, logg
 		sender.targets = append(sender.targets, address.JoinPath(alertsPath))
 		sender.getCounters(sender.targets[len(sender.targets)-1]) // They start at zero.
 	}
-	sender.client, err = commonconfig.NewClientFromConfig(commonconfig.DefaultHTTPClientConfig, "alertmanager")
+	sender.client, err = commonconfig.NewClientFromConfig(commonconfig.DefaultHTTPClientConfig, "alertmanager",
+		commonconfig.WithDialContextFunc(dial))
 	return sender, err
 }
 

@@ -41,7 +41,7 @@ func (d *delayedTransport) RoundTrip(request *http.Request) (*http.Response, err
 func TestStalledAlertmanagerDoesNotDelayTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := config.Rules{Alertmanagers: []string{"http://stalled", "http://slow", "http://healthy"}}
-		sender, err := newAlertSender(options, prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
+		sender, err := newAlertSender(options, nil, prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
 		}

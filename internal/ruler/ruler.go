@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -53,6 +54,8 @@ type Options struct {
 	MemoryBytes int64
 	Registerer  prometheus.Registerer
 	Logger      *slog.Logger
+	// Dial connects to Alertmanager. Default: TCP.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Service runs the groups that this node owns. It is safe for concurrent use.
@@ -81,7 +84,7 @@ type tenantRunners struct {
 // NewService registers the RPC handler.
 func NewService(options Options) (*Service, error) {
 	const coverageCacheBytes, activityCacheBytes = 8 << 20, 4 << 20
-	sender, err := newAlertSender(options.Config, options.Registerer, options.Logger)
+	sender, err := newAlertSender(options.Config, options.Dial, options.Registerer, options.Logger)
 	if err != nil {
 		return nil, err
 	}

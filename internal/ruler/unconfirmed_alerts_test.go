@@ -38,7 +38,7 @@ func TestNodeWithoutTheCatalogContradictsNoOtherOwner(t *testing.T) {
 			requests <- alerts
 		}))
 		t.Cleanup(server.Close)
-		sender, err := newAlertSender(config.Rules{Alertmanagers: []string{server.URL}}, prometheus.NewRegistry(),
+		sender, err := newAlertSender(config.Rules{Alertmanagers: []string{server.URL}}, nil, prometheus.NewRegistry(),
 			slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
