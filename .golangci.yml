@@ -15,5 +15,6 @@ issues:
   max-issues-per-linter: 0
   max-same-issues: 0
 run:
+  build-tags: [virtualtime]
   allow-parallel-runners: true
   timeout: 15m

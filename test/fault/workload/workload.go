@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,9 +31,10 @@ type Options struct {
 	APIKey        string
 	Tenant        string
 	Seed          uint64
-	SourceCount   int           // Each has one stream per signal. Default 12.
-	BatchInterval time.Duration // Per stream. Default 200 ms.
-	DrainTimeout  time.Duration // For the requests in flight and the final reads. Default 3 minutes.
+	SourceCount   int               // Each has one stream per signal. Default 12.
+	BatchInterval time.Duration     // Per stream. Default 200 ms.
+	DrainTimeout  time.Duration     // For the requests in flight and the final reads. Default 3 minutes.
+	Transport     http.RoundTripper // Default: TCP.
 }
 
 // Workload is a set of writers and readers.
@@ -69,6 +71,7 @@ func New(options Options, recorder *history.Recorder) (*Workload, error) {
 func (w *Workload) SetURLs(urls []string) (err error) {
 	options := client.Options{
 		URLs: urls, APIKey: w.options.APIKey, Tenant: w.options.Tenant, IngestTimeout: attemptTimeout,
+		Transport: w.options.Transport,
 	}
 	createdClients := &clients{urls: urls, nodes: make([]*client.Client, len(urls))}
 	createdClients.cluster, err = client.New(options)
