@@ -38,8 +38,16 @@ type ShardRecovery struct {
 	Shard       model.ShardID
 	CommitIndex uint64
 	LastIndex   uint64
+	// DiscardedIndex is the end of a surviving log that is given up for its lost payloads. The shard continues above it, so
+	// that no replica takes those entries for flushed. It needs model.Version070.
+	DiscardedIndex uint64 `cbor:",omitempty"`
 	// Watermarks has, by tenant, the oldest one of the open streams. Their lost batches can have records from then on.
 	Watermarks map[string]int64 `cbor:",omitempty"`
+}
+
+// discardsLog reports whether r, which can be nil, has a ShardRecovery.DiscardedIndex.
+func (r *RecoverCommand) discardsLog() bool {
+	return r != nil && slices.ContainsFunc(r.Shards, func(shard ShardRecovery) bool { return shard.DiscardedIndex != 0 })
 }
 
 // RecoveryPoint is where the log of a shard continued after its last recovery. The zero value means none.
@@ -222,7 +230,8 @@ func (c *contents) recoverShards(command *RecoverCommand) *Epoch {
 	for _, log := range command.Shards {
 		shard := *c.shards[log.Shard]
 		shard.Recovery = RecoveryPoint{
-			Index: max(log.LastIndex, shard.FlushedIndex, previous.Cuts.GetIndex(shard.ID)) + 1, LeaseTime: c.LeaseTime,
+			Index:     max(log.LastIndex, log.DiscardedIndex, shard.FlushedIndex, previous.Cuts.GetIndex(shard.ID)) + 1,
+			LeaseTime: c.LeaseTime,
 		}
 		if log.LastIndex == 0 {
 			shard.FlushedIndex = shard.Recovery.Index

@@ -1,5 +1,11 @@
 package catalog
 
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
 // The limits of the number of voters of a Raft group.
 const (
 	MinVoterCount = 3
@@ -10,13 +16,39 @@ const (
 func (o Observations) GetCatalogVoterCount() int { return max(o.CatalogVoterCount, MinVoterCount) }
 
 // GetShardVoterCount returns the number of voters that shard should have. It exceeds Shard.GetVoterCount if the shard
-// was created or enlarged while members were down.
+// was created or enlarged while members were down, or still has five voters: those that leave can have the only
+// payloads of some entries.
 func (o Observations) GetShardVoterCount(shard *Shard) int {
+	if len(shard.Voters) >= MaxVoterCount {
+		return MaxVoterCount
+	}
 	return max(o.ShardVoterCount, shard.GetVoterCount())
 }
 
 // GetVoterCount returns the number of voters that the shard should have.
 func (s *Shard) GetVoterCount() int { return max(len(s.DesiredNodes), MinVoterCount) }
+
+// RankHolders orders the other desired nodes of shard by their suitability to get whole log entries from leader. The
+// first of each other zone precedes the rest, so that the loss of a zone leaves two copies. The result is not nil.
+func (s *State) RankHolders(shard *Shard, leader model.NodeID) []model.NodeID {
+	getZone := func(id model.NodeID) string {
+		if node := s.GetNode(id); node != nil {
+			return node.Zone
+		}
+		return ""
+	}
+	preferred, others, zones := []model.NodeID{}, []model.NodeID(nil), []string{getZone(leader)}
+	for _, id := range shard.DesiredNodes {
+		switch zone := getZone(id); {
+		case id == leader:
+		case slices.Contains(zones, zone):
+			others = append(others, id)
+		default:
+			preferred, zones = append(preferred, id), append(zones, zone)
+		}
+	}
+	return append(preferred, others...)
+}
 
 // GetQuorumSize returns the number of machines that have a batch of the shard when it is acknowledged.
 func (s *Shard) GetQuorumSize() int { return s.GetVoterCount()/2 + 1 }

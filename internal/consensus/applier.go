@@ -12,6 +12,7 @@ type StateMachine interface {
 	// Apply is called for every committed index, in order; after a restart, again from the last Compact.
 	// data is nil for Raft's own entries, is immutable, and may be retained. local is the value given to Propose
 	// if this replica proposed the entry in its current leadership, else nil. Proposal.Wait returns the result.
+	// data can be header-only. See PayloadCodec.
 	Apply(index, term uint64, data []byte, local any) any
 	// Restore replaces the state with a snapshot that some replica gave to Compact. A new group starts empty,
 	// without Restore.

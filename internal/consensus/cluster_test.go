@@ -40,6 +40,7 @@ type listMachine struct {
 func (m *listMachine) Apply(index, _ uint64, data []byte, local any) any {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	data = restorePayload(data)
 	m.entries = append(m.entries, string(data))
 	agreedData, _ := m.cluster.appliedEntries.LoadOrStore([2]uint64{uint64(m.group.ID()), index}, string(data))
 	hasDiverged := agreedData != string(data) && !m.cluster.mayDiverge.Load()
@@ -113,6 +114,8 @@ type testCluster struct {
 	mayDiverge      atomic.Bool // The test exceeds the fault model.
 	leaderTerms     sync.Map
 	newAddresses    sync.Map // By node ID, for Options.ResolveAddress.
+
+	rankedVoters atomic.Pointer[[]model.NodeID] // See preferHolders.
 }
 
 // startCluster starts nodeCount nodes and creates testGroup on the first three.
@@ -178,7 +181,7 @@ func (n *testNode) open() (*Host, error) {
 	return Open(Options{
 		FileSystem: n.disk, Transport: n.transport, SegmentBytes: 32 << 10,
 		ElectionTimeout: n.cluster.electionTimeout, StampPath: n.getStampPath(),
-		IsNodeLost: isLost, IsNodeRetired: isLost,
+		IsNodeLost: isLost, IsNodeRetired: isLost, Payloads: testCodec{},
 		FetchOutsideStamp: fetchOutsideStamp, OutsideStampDelay: n.outsideStampDelay,
 		OnSpareChange: func(sizeBytes int64) { n.spareBytesSum.Add(sizeBytes) },
 		ResolveAddress: func(id model.NodeID) string {
@@ -201,6 +204,9 @@ func (n *testNode) open() (*Host, error) {
 		NewStateMachine: func(group *Group) StateMachine {
 			machine := &listMachine{cluster: n.cluster, group: group}
 			n.machines.Store(group.ID(), machine)
+			if rankedVoters := n.cluster.rankedVoters.Load(); rankedVoters != nil {
+				group.PreferHolders(*rankedVoters)
+			}
 			return machine
 		},
 	})

@@ -77,7 +77,14 @@ func (h *Host) restoreRecord(damaged *wal.DamagedRecord, intactRecords *replay) 
 			continue
 		}
 		response, err := h.fetchEntry(peer, entryRequest{record.group, record.entry.GetIndex()})
-		if err == nil && damaged.Restore(h.options.FileSystem, slices.Concat(header, response.Data)) == nil {
+		if err != nil {
+			continue
+		}
+		err = damaged.Restore(h.options.FileSystem, slices.Concat(header, response.Data))
+		if codec := h.options.Payloads; err != nil && codec != nil { // The record can have been header-only.
+			err = damaged.Restore(h.options.FileSystem, slices.Concat(header, codec.RemovePayload(response.Data)))
+		}
+		if err == nil {
 			h.options.Logger.Warn("a corrupt log entry was replaced with the copy of a peer",
 				"group", record.group, "index", record.entry.GetIndex(), "peer", peer.ID)
 			return nil
@@ -97,8 +104,8 @@ func (g *replayedGroup) listPeers() []model.Peer {
 	return newest.listPeers(false)
 }
 
-// repairEntry appends a peer's copy of the corrupt entry at index to the log. It must not run on the loop. The corrupt
-// record stays in its segment, where VerifyFiles finds it.
+// repairEntry appends a peer's whole copy of the corrupt entry at index to the log. It must not run on the loop. The
+// corrupt record stays in its segment, where VerifyFiles finds it.
 func (s *logStore) repairEntry(index uint64) (*pb.Entry, error) {
 	h := s.host
 	peers, err := callOnLoop(h.ctx, h, func() []model.Peer {
@@ -116,6 +123,9 @@ func (s *logStore) repairEntry(index uint64) (*pb.Entry, error) {
 			continue
 		}
 		entry := newEntry(entryID{Term: response.Term, Index: index}, response.Type, response.Data)
+		if s.isHeaderOnly(entry) {
+			continue
+		}
 		if isReplaced, _ := callOnLoop(h.ctx, h, func() bool { return s.replaceRecord(entry) }); isReplaced {
 			h.options.Logger.Warn("a corrupt log entry was replaced with the copy of a peer",
 				"group", s.group, "index", index, "peer", peer.ID)
@@ -126,13 +136,14 @@ func (s *logStore) repairEntry(index uint64) (*pb.Entry, error) {
 		"group=%d has a corrupt entry at index=%d, and no reachable peer has a copy", s.group, index)
 }
 
-// replaceRecord reports whether the log has the index and term of entry, which Raft gives to only one entry.
+// replaceRecord stores a whole entry, and reports whether the log has its index and term, which Raft gives to only one
+// entry.
 func (s *logStore) replaceRecord(entry *pb.Entry) bool {
 	index := entry.GetIndex()
 	if term, err := s.Term(index); err != nil || index < s.firstIndex || term != entry.GetTerm() {
 		return false
 	}
-	s.appendCopy(index, append(appendEntryRecordHeader(nil, s.group, 0, entry), entry.GetData()...))
+	s.appendCopy(index, append(appendEntryRecordHeader(nil, s.group, 0, entry), entry.GetData()...), false)
 	return true
 }
 

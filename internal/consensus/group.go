@@ -35,6 +35,8 @@ type Status struct {
 	ConfirmedAt time.Time
 	// CaughtUp lists, on the leader only, the members that respond and have nearly all committed entries.
 	CaughtUp []model.NodeID
+	// PayloadHolders lists those followers among CaughtUp that get whole entries, and so can lead without a fetch.
+	PayloadHolders []model.NodeID
 	// AwaitedVoters lists the unreachable voters that keep the replica from rejoining.
 	AwaitedVoters []model.Peer
 	IsRejoining   bool // The replica has restarted, and cannot yet support every candidate.
@@ -53,6 +55,7 @@ type Group struct {
 	proposedBytes atomic.Int64
 	// isHeartbeatPosted is set while the loop has a task that calls sendExtraHeartbeat.
 	isHeartbeatPosted atomic.Bool
+	fetchMutex        sync.Mutex // Held by fetchPayloads.
 
 	mutex             sync.Mutex
 	status            Status
@@ -152,7 +155,8 @@ func (g *Group) createNotLeaderErrorLocked() error {
 }
 
 // ReadEntries calls visit for every applied index in (after, through], with nil data for Raft's own entries.
-// The error is CodeMoved if the range was compacted, and CodeUnavailable while no peer can replace a corrupt entry.
+// The data is never header-only. The error is CodeMoved if the range was compacted, and CodeUnavailable while no peer
+// can replace a corrupt or header-only entry.
 func (g *Group) ReadEntries(after, through uint64, visit func(index uint64, data []byte) error) error {
 	if commitIndex := g.commitIndex.Load(); through > commitIndex {
 		return model.Errorf(model.CodeUnavailable, "group=%d has commit_index=%d, below through=%d",
@@ -165,6 +169,11 @@ func (g *Group) ReadEntries(after, through uint64, visit func(index uint64, data
 		}
 		if isCorruption(err) {
 			entry, err = g.store.repairEntry(index)
+		}
+		if err == nil && g.store.isHeaderOnly(entry) {
+			if err = g.fetchPayloads(g.host.ctx, index); err == nil {
+				continue
+			}
 		}
 		if err != nil {
 			return err

@@ -75,6 +75,7 @@ func (r *replica) isHandoverOver() bool {
 }
 
 // yieldLeadership starts a transfer to a random caught-up voter among targets, or among all if targets is nil.
+// It prefers the holders.
 func (r *replica) yieldLeadership(targets []model.Peer) (isStarted bool) {
 	caughtUp := r.listCaughtUpNodes()
 	candidates := slices.DeleteFunc(slices.Clone(r.membership.Members), func(candidate member) bool {
@@ -83,6 +84,11 @@ func (r *replica) yieldLeadership(targets []model.Peer) (isStarted bool) {
 			!slices.Contains(caughtUp, candidate.Peer.ID) ||
 			(targets != nil && !containsNode(targets, candidate.Peer.ID))
 	})
+	if holders := slices.DeleteFunc(slices.Clone(candidates), func(candidate member) bool {
+		return !slices.Contains(r.holders, candidate.ReplicaID)
+	}); len(holders) > 0 {
+		candidates = holders
+	}
 	if len(candidates) > 0 {
 		r.stepProposals()
 		r.transferStartTick = r.host.tickCount

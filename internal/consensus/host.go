@@ -6,6 +6,7 @@
 // Invariants:
 //   - An entry is applied only when it is committed and durable on this node.
 //   - A vote or an append is acknowledged only when it is durable.
+//   - A majority of the voters has the payload of each committed entry that no replica has compacted (header_only.go).
 //   - A restarted replica acknowledges nothing until it has a report from every quorum, or proof that it has
 //     forgotten nothing (rejoin.go, suspension.go).
 //   - A node whose log is behind what a peer has seen stops with ErrStaleDisk (rollback_detection.go).
@@ -64,6 +65,7 @@ type Options struct {
 	Transport         *rpc.Transport
 	// NewStateMachine is called once for each replica, before its first Restore or Apply.
 	NewStateMachine func(*Group) StateMachine
+	Payloads        PayloadCodec // Without it, no group has header-only entries.
 	// ResolveAddress returns the current address of a node, or "" to use the last known one. Optional.
 	ResolveAddress func(model.NodeID) string
 	// ListNodes returns the nodes to witness besides the voters of the local replicas. Optional.
@@ -170,6 +172,8 @@ func (h *Host) Start() {
 	rpc.Register(transport, methodPoll, h.handlePoll)
 	rpc.Register(transport, methodCompare, h.handleCompare)
 	rpc.Register(transport, methodEntry, h.handleEntry)
+	rpc.Register(transport, methodPayloads, h.handlePayloads)
+	rpc.Register(transport, methodCompleteLog, h.handleCompleteLog)
 	rpc.Register(transport, methodSuspend, h.handleSuspend)
 	h.goroutines.Go(h.runLoop)
 	h.goroutines.Go(h.runPollers)

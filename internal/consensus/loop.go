@@ -74,6 +74,7 @@ type loopState struct {
 	appendedPosition wal.Position
 	flushedPosition  wal.Position // The appendedPosition of the last Flush.
 	tickCount        int
+	leaderTickCount  int // Unlike tickCount, it includes the ticks of a delayed scheduler.
 	pauses           pauseTracker
 	stalledTickCount int
 	schedulerProbe   *schedulerProbe
@@ -83,15 +84,15 @@ type loopState struct {
 	firstWitnessedBoot   uint64                        // The minimum of pollResponse.FirstWitnessedBoot over all peers.
 	witnessedSuspensions map[replicaKey]suspendRequest // The newest of each replica of a peer.
 
-	stallTimer            *time.Timer
-	isStallCheckScheduled bool
+	stallTimer     *time.Timer
+	stallCheckTime time.Time // Zero unless stallTimer is set.
 }
 
 func newLoopState() loopState {
 	return loopState{
 		stores: map[GroupID]*logStore{}, replicas: map[GroupID]*replica{}, lastAppliers: map[GroupID]*applier{},
 		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{},
-		stallTimer:     time.NewTimer(stallCheckInterval),
+		stallTimer:     time.NewTimer(defaultStallTimeout),
 		schedulerProbe: &schedulerProbe{}, firstWitnessedBoot: math.MaxUint64,
 		witnessedSuspensions: map[replicaKey]suspendRequest{},
 	}
@@ -139,9 +140,10 @@ func (h *Host) runIteration(timerTask func()) {
 }
 
 func (h *Host) tick() {
+	h.leaderTickCount++
 	for _, replica := range h.replicas {
 		if replica.leaderTerm != 0 {
-			replica.sendAllDeferred()
+			replica.tickDeferrals()
 			replica.node.Tick() // It sends the heartbeats.
 			replica.markDirty()
 		}
@@ -170,6 +172,11 @@ func (h *Host) tick() {
 	if h.tickCount%electionTicks == 0 || h.isCopyingForward {
 		h.reclaimSegments()
 	}
+}
+
+// isBacklogged reports whether the log must get no further entries from peers.
+func (h *Host) isBacklogged() bool {
+	return h.isDiskStalled.Load() || h.appendedPosition > h.logStatus.Durable+maxUnsyncedBytes
 }
 
 func (h *Host) appendRecord(segments ...[]byte) wal.Location {

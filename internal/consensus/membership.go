@@ -113,8 +113,9 @@ func containsNode(peers []model.Peer, id model.NodeID) bool {
 }
 
 func (r *replica) setMembership(newMembership membership) {
-	r.membership = newMembership
+	r.membership, r.payloadCheck = newMembership, nil
 	r.resetPromptFollowers()
+	r.clearHolders()
 	for _, member := range newMembership.Members {
 		if remote := r.getRemote(member.ReplicaID); remote.peer.ID == 0 {
 			remote.peer = member.Peer
@@ -156,7 +157,12 @@ func (r *replica) tickLeader() {
 		r.recentCommits = [2]uint64{r.recentCommits[1], status.GetCommit()}
 	}
 	caughtUp := r.listCaughtUpNodes()
-	r.group.updateStatus(func(groupStatus *Status) { groupStatus.CaughtUp = caughtUp })
+	if h.tickCount%holderChoiceTicks == 0 {
+		r.chooseHolders()
+		r.startPayloadFetch()
+	}
+	holders := r.listPayloadHolders(caughtUp)
+	r.group.updateStatus(func(groupStatus *Status) { groupStatus.CaughtUp, groupStatus.PayloadHolders = caughtUp, holders })
 	if !h.hasDelayedProposals.Load() {
 		r.stepProposals()
 	}
@@ -172,10 +178,15 @@ func (r *replica) tickLeader() {
 func (r *replica) advanceMembership(caughtUp []model.NodeID) {
 	changeType, target, exists := planMembershipChange(
 		r.membership, r.desiredVoters, caughtUp, r.store.state.ReplicaID, r.host.isNodeLost)
+	isRemoval := exists && changeType == pb.ConfChangeRemoveNode
+	if !isRemoval {
+		r.payloadCheck = nil
+	}
 	switch {
 	case !exists:
 	case target.ReplicaID == r.store.state.ReplicaID:
 		r.yieldLeadership(r.desiredVoters)
+	case isRemoval && !r.canRemoveMember(target):
 	default:
 		change, _ := r.membership.createChange(changeType, target)
 		r.logger.Info("the leader proposes a membership change", "change", changeType, "node", target.Peer.ID,

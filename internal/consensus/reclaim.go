@@ -69,7 +69,7 @@ func (h *Host) copyEntriesForward(before wal.Position) {
 				h.fail(err)
 				return
 			}
-			store.appendCopy(store.firstIndex+uint64(index), record)
+			store.appendCopy(store.firstIndex+uint64(index), record, slot.isHeaderOnly)
 			h.metrics.copiedBytes.Add(float64(len(record)))
 			copiedBytes += len(record)
 			if copiedBytes >= maxCopiedBytesPerTick {

@@ -87,6 +87,7 @@ type replayedGroup struct {
 type replay struct {
 	groups     map[GroupID]*replayedGroup
 	hostRecord hostRecord
+	payloads   PayloadCodec
 }
 
 func (r *replay) getGroup(id GroupID) *replayedGroup {
@@ -104,7 +105,9 @@ func (r *replay) addRecord(location wal.Location, record []byte) error {
 			return err
 		}
 		group, entry := r.getGroup(decodedRecord.group), decodedRecord.entry
-		group.slots[entry.GetIndex()] = entrySlot{location: location, term: entry.GetTerm()}
+		group.slots[entry.GetIndex()] = entrySlot{
+			location: location, term: entry.GetTerm(), isHeaderOnly: isHeaderOnly(r.payloads, decodedRecord.group, entry),
+		}
 		if entry.GetType() == pb.EntryConfChange {
 			_, group.memberships[entryID{
 				Term: entry.GetTerm(), Index: entry.GetIndex(),
@@ -151,7 +154,7 @@ func (g *replayedGroup) createStore(h *Host, id GroupID) (*logStore, error) {
 
 // recoverFromDisk opens the log, builds the stores and appends the record of this boot.
 func (h *Host) recoverFromDisk() (err error) {
-	replayState := replay{groups: map[GroupID]*replayedGroup{}}
+	replayState := replay{groups: map[GroupID]*replayedGroup{}, payloads: h.options.Payloads}
 	h.log, err = wal.Open(wal.Options{
 		FileSystem: h.options.FileSystem, SegmentBytes: h.options.SegmentBytes,
 		Logger: h.options.Logger, OnFailure: h.fail, OnSpareChange: h.options.OnSpareChange,

@@ -31,6 +31,8 @@ type ReplicaSummary struct {
 	IsRolledBack  bool `cbor:",omitempty"` // Or it can be. See Host.IsRolledBack and Host.IsUnverified.
 	// Voters has those of the committed and of the latest membership. The group needs a majority of both.
 	Voters [2][]model.Peer
+	// HeaderOnly has the entries without their payload, in ascending order.
+	HeaderOnly []IndexRange `cbor:",omitempty"`
 }
 
 // Recovery restarts a group that has lost its majority. It commits all entries of the local log.
@@ -63,6 +65,7 @@ func (h *Host) SummarizeReplicas(ctx context.Context) (map[GroupID]ReplicaSummar
 						r.store.getMembership(state.Commit).listPeers(false), latest.listPeers(false),
 					},
 					IsRolledBack: h.awaitsVerification(id) || h.mayHaveForgotten(id),
+					HeaderOnly:   r.store.listHeaderOnlyRanges(),
 				}
 			}
 		}

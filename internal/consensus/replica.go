@@ -21,10 +21,19 @@ const (
 
 // remoteReplica is what a replica knows about another one of its group.
 type remoteReplica struct {
+	followerState
 	peer            model.Peer
-	deferral        deferral
 	lastContactTick int       // Zero if it has sent nothing.
 	confirmedAt     time.Time // When this replica sent the last heartbeat that it has answered.
+}
+
+// followerState is what a leader knows about a follower. It lasts one leadership.
+type followerState struct {
+	deferral deferral
+	// matchIndex is the follower's last acknowledgement, or zero if it last refused an append.
+	matchIndex    uint64
+	latency       appendLatency
+	slowUntilTick int // See slowFollowerTicks.
 }
 
 // replica is the Raft state of a Group. Only the loop uses it.
@@ -43,6 +52,10 @@ type replica struct {
 	suspensionPhase  suspensionPhase
 	silenceStartTime time.Time // See verifyWitnesses. It is zero unless a suspension is due.
 
+	rankedVoters         []model.NodeID // See PreferHolders. Nil if the group must have no header-only entries.
+	isFetchingPayloads   bool
+	nextFetchWarningTick int
+
 	isDirty          bool
 	isStopped        bool
 	timer            electionTimer
@@ -57,6 +70,11 @@ type replica struct {
 	transferStartTick int
 	progress          commitProgress
 	recentCommits     [2]uint64 // The commit index at the last two samples, older first.
+
+	holders        []uint64      // Replica IDs. Nil while every follower gets whole entries.
+	lastWholeIndex uint64        // With holders, the entries through it are still sent whole.
+	commitLatency  time.Duration // With holders, that of the slowest among the fastest half of the followers.
+	payloadCheck   *payloadCheck
 }
 
 func (h *Host) startReplica(store *logStore) *replica {
@@ -148,8 +166,8 @@ func (r *replica) receiveMessage(from model.Peer, message *pb.Message) {
 	if !r.admitDuringRejoin(from, message) {
 		return
 	}
-	isBacklogged := h.isDiskStalled.Load() || h.appendedPosition > h.logStatus.Durable+maxUnsyncedBytes
-	if (message.GetType() == pb.MsgApp && isBacklogged) || (message.GetType() == pb.MsgTimeoutNow && !r.canCampaign()) {
+	if (message.GetType() == pb.MsgApp && h.isBacklogged()) ||
+		(message.GetType() == pb.MsgTimeoutNow && !r.canCampaign()) {
 		return
 	}
 	r.step(message)
@@ -243,6 +261,7 @@ func (r *replica) updateRole() {
 		})
 		r.host.metrics.elections.Inc()
 		r.logger.Info("the replica became leader", "term", r.leaderTerm)
+		r.startPayloadFetch()
 	}
 }
 
@@ -253,13 +272,15 @@ func (r *replica) endLeadership() {
 	group := r.group
 	group.mutex.Lock()
 	proposals, err := slices.Concat(r.proposals, group.queuedProposals), group.createNotLeaderErrorLocked()
-	group.leaderTerm, group.queuedProposals, group.status.IsLeader, group.status.CaughtUp = 0, nil, false, nil
+	group.leaderTerm, group.queuedProposals, group.status.IsLeader = 0, nil, false
+	group.status.CaughtUp, group.status.PayloadHolders = nil, nil
 	group.mutex.Unlock()
 	group.applier.queueLeadershipEnd(r.leaderTerm, proposals, err)
-	r.leaderTerm, r.proposals, r.desiredVoters = 0, nil, nil
+	r.leaderTerm, r.proposals, r.desiredVoters, r.payloadCheck = 0, nil, nil, nil
+	r.clearHolders()
 	clear(r.promptFollowers)
 	for _, remote := range r.remotes {
-		remote.deferral = deferral{}
+		remote.followerState = followerState{}
 	}
 }
 
@@ -318,6 +339,9 @@ func (r *replica) applyEntries(message *pb.Message) {
 	r.group.applier.queueEntries(message, slices.Clone(r.proposals[:proposalCount]), r.leaderTerm)
 	r.proposals, r.progress = slices.Delete(r.proposals, 0, proposalCount), commitProgress{tick: r.host.tickCount}
 	r.host.metrics.appliedEntries.Add(float64(len(entries)))
+	for _, remote := range r.remotes { // Deferred entries count toward maxInflightBytes.
+		r.limitDeferredBytes(remote)
+	}
 	switch {
 	case r.membership.hasRemoved(r.store.state.ReplicaID):
 		r.remove(r.membership)

@@ -34,10 +34,12 @@ type entrySlot struct {
 	location wal.Location
 	term     uint64
 	cached   *pb.Entry
+
+	isHeaderOnly bool
 }
 
 // logStore is the raft.Storage of one replica: an index of its records in the shared log.
-// Only the loop changes it. Other goroutines call only readEntry and repairEntry.
+// Only the loop changes it. Other goroutines call only the methods that take mutex for reading, and repairEntry.
 type logStore struct {
 	host              *Host
 	group             GroupID
@@ -63,6 +65,13 @@ func (h *Host) createStore(state replicaState) *logStore {
 }
 
 func (s *logStore) getLastIndex() uint64 { return s.firstIndex + uint64(len(s.slots)) - 1 }
+
+// getSnapshotIndex can be called by any goroutine.
+func (s *logStore) getSnapshotIndex() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.firstIndex - 1
+}
 
 func (s *logStore) getLastEntryID() entryID {
 	term, _ := s.Term(s.getLastIndex()) // The last index is always in range.
@@ -117,7 +126,9 @@ func (s *logStore) appendEntries(entries []*pb.Entry, commitIndex uint64) {
 	var buffer [maxEntryHeaderBytes]byte
 	for _, entry := range entries {
 		header := appendEntryRecordHeader(buffer[:0], s.state.Group, min(commitIndex, entry.GetIndex()), entry)
-		slot := entrySlot{location: s.host.appendRecord(header, entry.GetData()), term: entry.GetTerm()}
+		slot := entrySlot{
+			location: s.host.appendRecord(header, entry.GetData()), term: entry.GetTerm(), isHeaderOnly: s.isHeaderOnly(entry),
+		}
 		if s.cachedBytes < maxCachedEntryBytes {
 			slot.cached = entry
 			s.cachedBytes += int(slot.location.SizeBytes)
@@ -132,12 +143,14 @@ func (s *logStore) appendEntries(entries []*pb.Entry, commitIndex uint64) {
 }
 
 // appendCopy makes record, which it modifies, the record of the entry at index.
-func (s *logStore) appendCopy(index uint64, record []byte) {
+func (s *logStore) appendCopy(index uint64, record []byte, isHeaderOnly bool) {
 	record[0] = recordCopiedEntry
 	location := s.host.appendRecord(record)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.slots[index-s.firstIndex].location = location
+	offset := index - s.firstIndex
+	s.uncacheSlots(s.slots[offset : offset+1])
+	s.slots[offset].location, s.slots[offset].isHeaderOnly = location, isHeaderOnly
 }
 
 func (s *logStore) uncacheSlots(slots []entrySlot) {

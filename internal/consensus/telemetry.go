@@ -13,6 +13,7 @@ import (
 
 type metrics struct {
 	appliedEntries, elections, sentSnapshots, writtenBytes, copiedBytes prometheus.Counter
+	omittedPayloadBytes, extraPayloadBytes, fetchedPayloadBytes         prometheus.Counter
 	syncSeconds                                                         prometheus.Histogram
 	collectors                                                          []prometheus.Collector
 }
@@ -39,6 +40,12 @@ func newMetrics(h *Host) *metrics {
 	m.writtenBytes = addCounter("epochstore_wal_written_bytes_total", "Bytes written to the write-ahead log.")
 	m.copiedBytes = addCounter("epochstore_wal_copied_bytes_total",
 		"Bytes of entries copied forward to release a segment.")
+	m.omittedPayloadBytes = addCounter("epochstore_raft_omitted_payload_bytes_total",
+		"Bytes that leaders did not send, because a follower got header-only entries.")
+	m.extraPayloadBytes = addCounter("epochstore_raft_extra_payload_bytes_total",
+		"Bytes of whole entries sent to followers that are no holders, as when a holder stalls.")
+	m.fetchedPayloadBytes = addCounter("epochstore_raft_fetched_payload_bytes_total",
+		"Bytes of whole entries fetched to replace header-only ones.")
 	addGauge("epochstore_wal_size_bytes", "Size of the segments that are not released.", func() float64 {
 		status := h.log.GetStatus()
 		return float64(status.End - status.Oldest)

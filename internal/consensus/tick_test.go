@@ -34,7 +34,7 @@ func startTicklessCluster(t *testing.T) *testCluster {
 	c.waitForRoles()
 	c.waitUntil("both followers have acknowledged an append", func() bool {
 		return c.nodes[0].checkReplica(func(r *replica) bool {
-			return r.remotes[2].deferral.matchIndex > 0 && r.remotes[3].deferral.matchIndex > 0
+			return r.remotes[2].matchIndex > 0 && r.remotes[3].matchIndex > 0
 		})
 	})
 	return c

@@ -121,7 +121,8 @@ func (r *replica) postponeCampaign() {
 	r.timer.campaignTick = r.timer.tickCount + delayTicks + rand.IntN(delayTicks)
 }
 
-// tickFollower campaigns within half of electionTicks after the timeout of the leader.
+// tickFollower campaigns within half of electionTicks after the timeout of the leader. A replica with header-only
+// entries starts later, so that a holder usually wins.
 func (r *replica) tickFollower() {
 	timer, state := &r.timer, &r.store.state
 	timer.tickCount++
@@ -131,6 +132,9 @@ func (r *replica) tickFollower() {
 		_ = r.node.ForgetLeader() // It cannot fail. The replica now answers other candidates.
 		if timer.campaignTick == 0 {
 			timer.campaignTick = timer.tickCount + rand.IntN(electionTicks/2)
+			if r.store.hasHeaderOnlyEntries() {
+				timer.campaignTick += electionTicks / 4
+			}
 		}
 	}
 	isPreferredFirstLeader := state.Term == bootstrapTerm && state.ReplicaID == 1

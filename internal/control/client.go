@@ -44,7 +44,7 @@ type Options struct {
 	// EncodeShardSnapshot returns the state of a shard that a recovery continues at index without a log.
 	EncodeShardSnapshot func(shard model.ShardID, index uint64) []byte
 	// ListOldestWatermarks returns the catalog.ShardRecovery.Watermarks of a local replica.
-	ListOldestWatermarks func(model.ShardID) map[string]int64
+	ListOldestWatermarks func(shard model.ShardID, losesLog bool) map[string]int64
 	// ReportDisk returns the usage of the data directory. Optional.
 	ReportDisk func() catalog.DiskUsage
 	// ReportLatencies returns what the leader compares between nodes. Without it, no node becomes degraded.

@@ -140,13 +140,18 @@ func (c *lossTracker) ListRejoiningReplicas() (hasCatalog bool, shards []model.S
 	return hasCatalog, shards
 }
 
-// ListCommitIndexes returns the index through which each local replica of a shard can serve reads.
+// ListCommitIndexes returns the index through which each local replica of a shard can serve reads by itself.
 func (c *lossTracker) ListCommitIndexes() map[model.ShardID]uint64 {
 	indexes := map[model.ShardID]uint64{}
 	for _, group := range c.listGroups() {
-		if group.ID() != CatalogGroup {
-			indexes[getGroupShard(group.ID())] = group.Status().CommitIndex
+		if group.ID() == CatalogGroup {
+			continue
 		}
+		var flushedIndex uint64
+		if shard := c.state.GetShard(getGroupShard(group.ID())); shard != nil {
+			flushedIndex = shard.FlushedIndex
+		}
+		indexes[getGroupShard(group.ID())] = group.GetReadableIndex(flushedIndex)
 	}
 	return indexes
 }

@@ -83,6 +83,9 @@ func (r *reconciler) reconcileShard(
 		return
 	}
 	status, desiredNodes := group.Status(), listPeers(state, shard.DesiredNodes)
+	if state.GetClusterVersion() >= model.Version070 { // It must precede Reconfigure.
+		group.PreferHolders(state.RankHolders(shard, self))
+	}
 	if status.IsLeader && len(desiredNodes) == len(shard.DesiredNodes) {
 		group.Reconfigure(desiredNodes)
 	}

@@ -109,9 +109,15 @@ func (r *recoverer) getInventory(ctx context.Context, lostPeers []model.Peer) (r
 		result.CatalogTail, err = host.ReadLogTail(ctx, CatalogGroup, result.CatalogIndex)
 	}
 	result.Watermarks = map[model.ShardID]map[string]int64{}
-	for group := range result.Replicas {
-		if group != CatalogGroup {
-			result.Watermarks[getGroupShard(group)] = c.options.ListOldestWatermarks(getGroupShard(group))
+	result.WatermarksWithoutLog = map[model.ShardID]map[string]int64{}
+	for group, summary := range result.Replicas {
+		if group == CatalogGroup {
+			continue
+		}
+		shard := getGroupShard(group)
+		result.Watermarks[shard] = c.options.ListOldestWatermarks(shard, false)
+		if len(summary.HeaderOnly) > 0 {
+			result.WatermarksWithoutLog[shard] = c.options.ListOldestWatermarks(shard, true)
 		}
 	}
 	return result, err

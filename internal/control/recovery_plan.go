@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
@@ -15,6 +16,8 @@ type inventory struct {
 	Node       model.Peer
 	Replicas   map[consensus.GroupID]consensus.ReplicaSummary
 	Watermarks map[model.ShardID]map[string]int64 // See catalog.ShardRecovery.
+	// WatermarksWithoutLog replaces Watermarks for a replica with header-only entries, if their payloads are lost.
+	WatermarksWithoutLog map[model.ShardID]map[string]int64 `cbor:",omitempty"`
 	// Copy has the LastTerm and LastIndex of the node's copy of the catalog.
 	Copy         consensus.ReplicaSummary
 	CatalogIndex uint64         // Of that copy, or of the replica if it is newer.
@@ -204,6 +207,28 @@ func (p *recoveryPlanner) getSealedIndex(shard *catalog.Shard, log consensus.Rep
 	return min(cut, log.LastIndex)
 }
 
+// hasLostPayloads reports whether the most recent log has a header-only entry after flushedIndex whose payload no
+// surviving voter has.
+func (p *recoveryPlanner) hasLostPayloads(found survivors, flushedIndex uint64) bool {
+	hasPayload := func(voter model.Peer, index uint64) bool {
+		log := p.inventories[voter.ID].Replicas[found.recovery.Group]
+		matchIndex := log.CommitIndex
+		if log.LastTerm == found.newest.LastTerm { // Both logs are prefixes of that leader's.
+			matchIndex = log.LastIndex
+		}
+		next := sort.Search(len(log.HeaderOnly), func(offset int) bool { return log.HeaderOnly[offset].Last >= index })
+		return index <= matchIndex && (next == len(log.HeaderOnly) || index < log.HeaderOnly[next].First)
+	}
+	for _, missing := range found.newest.HeaderOnly {
+		for index := max(missing.First, flushedIndex+1); index <= missing.Last; index++ {
+			if !slices.ContainsFunc(found.newest.Voters[1], func(voter model.Peer) bool { return hasPayload(voter, index) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (p *recoveryPlanner) planShard(shard *catalog.Shard, plan *recoveryPlan) error {
 	found := p.findSurvivors(GetShardGroup(shard.ID))
 	if found.compactedIndex > shard.FlushedIndex {
@@ -223,11 +248,16 @@ func (p *recoveryPlanner) planShard(shard *catalog.Shard, plan *recoveryPlan) er
 	}
 	commitIndex := max(found.commitIndex, p.getSealedIndex(shard, found.newest))
 	log := catalog.ShardRecovery{Shard: shard.ID, CommitIndex: commitIndex, LastIndex: found.newest.LastIndex}
+	source := p.inventories[found.recovery.Source.ID]
+	watermarks := source.Watermarks[shard.ID]
 	// The uncommitted entries of a log can differ from the flushed ones at their indexes.
 	if commitIndex < max(shard.FlushedIndex, 1) {
 		log, found.recovery.UsesSnapshot = catalog.ShardRecovery{Shard: shard.ID}, true
+	} else if p.hasLostPayloads(found, max(shard.FlushedIndex, found.compactedIndex)) {
+		log = catalog.ShardRecovery{Shard: shard.ID, DiscardedIndex: found.newest.LastIndex}
+		found.recovery.UsesSnapshot, watermarks = true, source.WatermarksWithoutLog[shard.ID]
 	}
-	log.Watermarks = p.inventories[found.recovery.Source.ID].Watermarks[shard.ID]
+	log.Watermarks = watermarks
 	if found.recovery.Source.ID == 0 {
 		candidates := slices.DeleteFunc(p.state.ListNodes(), func(node *catalog.Node) bool {
 			return p.inventories[node.ID].Node.ID == 0 || node.Roles&catalog.RoleHot == 0

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -164,5 +165,50 @@ func TestRestartedNodeWithoutTheCatalogAsksNoFencedNode(t *testing.T) {
 	}
 	if err := checkTargets(newCatalogAccess(options)); err != nil {
 		t.Errorf("after a restart: %v", err)
+	}
+}
+
+func TestRecoveryKeepsALogOnlyIfTheSurvivorsHaveItsPayloads(t *testing.T) {
+	const lastIndex, watermarkWithoutLog = 30, oldRecordTime - 1
+	voters := []model.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
+	type ranges = []consensus.IndexRange
+	for name, testCase := range map[string]struct {
+		other       consensus.ReplicaSummary
+		expectedLog bool
+	}{
+		"a holder":            {consensus.ReplicaSummary{LastTerm: reportedTerm, LastIndex: 25}, true},
+		"a holder that lags":  {consensus.ReplicaSummary{LastTerm: reportedTerm, LastIndex: 19}, false},
+		"a deposed leader":    {consensus.ReplicaSummary{LastTerm: reportedTerm - 1, LastIndex: 40, CommitIndex: 19}, false},
+		"alternating holders": {consensus.ReplicaSummary{LastTerm: reportedTerm, LastIndex: 25, HeaderOnly: ranges{{First: 9, Last: 14}}}, true},
+		"a shared header":     {consensus.ReplicaSummary{LastTerm: reportedTerm, LastIndex: 25, HeaderOnly: ranges{{First: 9, Last: 15}}}, false},
+		"a flushed header": {
+			consensus.ReplicaSummary{LastTerm: reportedTerm, LastIndex: 25, SnapshotIndex: 15, HeaderOnly: ranges{{First: 21, Last: 25}}}, true,
+		},
+	} {
+		state := newRecoveryState(t)
+		inventories := map[model.NodeID]inventory{}
+		for id, log := range map[model.NodeID]consensus.ReplicaSummary{2: testCase.other, 1: {
+			LastTerm: reportedTerm, LastIndex: lastIndex, CommitIndex: 20,
+			HeaderOnly: ranges{{First: 5, Last: 8}, {First: 15, Last: 20}},
+		}} {
+			survivor := newInventory(state, id, log)
+			log.Voters = [2][]model.Peer{voters, voters}
+			survivor.Replicas[GetShardGroup(0)] = log
+			survivor.WatermarksWithoutLog = map[model.ShardID]map[string]int64{0: {"tenant": watermarkWithoutLog}}
+			inventories[id] = survivor
+		}
+		planner := recoveryPlanner{state: state, lostNodes: []model.NodeID{3, 4, 5}, inventories: inventories}
+		plan, err := planner.buildPlan()
+		requireSuccess(t, err)
+		plan.command.WallTime, plan.command.IsCatalogRecovered = lossTime+int64(time.Minute), true
+		if result := state.Apply(state.GetIndex()+1, catalog.EncodeCommand(catalog.Command{Recover: &plan.command})); result.Error != nil {
+			t.Fatal(result.Error)
+		}
+		losses, shard := state.ListLosses(state.GetNewestEpoch(), "tenant"), state.GetShard(0)
+		hasGap := slices.ContainsFunc(losses, func(loss model.TimeRange) bool { return loss.Start == watermarkWithoutLog })
+		if hasLog := !plan.shards[0].UsesSnapshot; hasLog != testCase.expectedLog || hasGap == hasLog ||
+			shard.Recovery.Index <= lastIndex || (shard.FlushedIndex == shard.Recovery.Index) == hasLog {
+			t.Errorf("%s: has_log=%t, losses=%v, shard=%+v", name, hasLog, losses, shard)
+		}
 	}
 }

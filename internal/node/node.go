@@ -21,6 +21,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/outlier"
 	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 const (
@@ -205,16 +206,18 @@ func (n *node) createControl() error {
 		Node: catalog.Node{Name: n.options.Name, URL: scheme + n.getAdvertisedAddress(n.listeners.http),
 			Zone: n.options.Zone, Roles: roles},
 		SaveClusterVersion: n.directory.saveClusterVersion, CheckFailure: n.checkFailure,
-		IsDuplicate:          n.directory.hasMarker(duplicateFileName),
-		SaveDuplicate:        func(isSet bool) error { return n.directory.saveMarker(duplicateFileName, isSet) },
-		RedactionFencePath:   n.directory.getPath(redactionFenceFileName),
-		FencingPath:          n.directory.getPath(fencingFileName),
-		SavedClusterVersion:  n.directory.identity.ClusterVersion,
-		SeedAddresses:        n.options.JoinAddresses,
-		SavedAddresses:       n.directory.identity.CatalogAddresses,
-		ReportShards:         func() []control.ShardReport { return n.shards.ReportShards() },
-		ListSpreadTenants:    func() []string { return n.shards.ListSpreadTenants() },
-		ListOldestWatermarks: func(shard model.ShardID) map[string]int64 { return n.shards.ListOldestWatermarks(shard) },
+		IsDuplicate:         n.directory.hasMarker(duplicateFileName),
+		SaveDuplicate:       func(isSet bool) error { return n.directory.saveMarker(duplicateFileName, isSet) },
+		RedactionFencePath:  n.directory.getPath(redactionFenceFileName),
+		FencingPath:         n.directory.getPath(fencingFileName),
+		SavedClusterVersion: n.directory.identity.ClusterVersion,
+		SeedAddresses:       n.options.JoinAddresses,
+		SavedAddresses:      n.directory.identity.CatalogAddresses,
+		ReportShards:        func() []control.ShardReport { return n.shards.ReportShards() },
+		ListSpreadTenants:   func() []string { return n.shards.ListSpreadTenants() },
+		ListOldestWatermarks: func(shard model.ShardID, losesLog bool) map[string]int64 {
+			return n.shards.ListOldestWatermarks(shard, losesLog)
+		},
 		EncodeShardSnapshot: func(shard model.ShardID, index uint64) []byte {
 			return n.shards.EncodeRecoverySnapshot(shard, index)
 		},
@@ -247,6 +250,7 @@ func (n *node) openHost() error {
 			}
 			return n.shards.NewStateMachine(group)
 		},
+		Payloads:       shard.PayloadCodec{},
 		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
 		IsNodeRetired: n.control.IsNodeRetired, IsNodeFenced: n.control.IsNodeFenced,
 		ListZoneNodes: n.control.ListZonePeers,

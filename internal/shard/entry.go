@@ -15,6 +15,8 @@ import (
 const (
 	entryVersionWithOrigins = 2
 	entryVersionWithCounts  = 3 // Only an entry with counts has it.
+	// headerOnlyFlag is added to the version of an entry that has the size of its body instead of the body.
+	headerOnlyFlag = 64
 )
 
 // entry is the content of a log entry. docs/formats/log-entry.md describes its encoding.
@@ -26,6 +28,33 @@ type entry struct {
 	idKey              batchindex.Key // Of the opaque batch ID or, without contentKey, of the delivery ID. Can be zero.
 	payload            Payload
 	counts             storedCounts
+	removedBodyBytes   int // Of a header-only entry.
+}
+
+// minRemovedBodyBytes is the size from which a body is removed. The rest of an entry is about as large.
+const minRemovedBodyBytes = 128
+
+// PayloadCodec implements consensus.PayloadCodec for the entries of shards.
+type PayloadCodec struct{}
+
+// RemovePayload implements consensus.PayloadCodec.
+func (c PayloadCodec) RemovePayload(data []byte) []byte {
+	if len(data) == 0 || c.LacksPayload(data) {
+		return data
+	}
+	reader := wire.NewReader(data[1:])
+	bodyBytes := len(reader.ReadBytes())
+	if bodyBytes < minRemovedBodyBytes {
+		return data
+	}
+	trailer := reader.Remaining()
+	header := append(make([]byte, 0, 1+binary.MaxVarintLen32+len(trailer)), data[0]|headerOnlyFlag)
+	return append(binary.AppendUvarint(header, uint64(bodyBytes)), trailer...)
+}
+
+// LacksPayload implements consensus.PayloadCodec.
+func (PayloadCodec) LacksPayload(data []byte) bool {
+	return len(data) > 0 && data[0]&headerOnlyFlag != 0
 }
 
 // isEffective reports whether the leader's check still holds for an entry that commits in term, after table.
@@ -121,12 +150,17 @@ func (e *entry) appendTrailer(data []byte) []byte {
 // decodeEntry returns an entry whose body aliases data.
 func decodeEntry(data []byte) (entry, error) {
 	reader := wire.NewReader(data)
-	version := reader.ReadUvarint()
+	version := reader.ReadUvarint() &^ headerOnlyFlag
 	if version < 1 || version > entryVersionWithCounts {
 		return entry{}, model.Errorf(model.CodeCorrupt,
 			"log entry has format version=%d, expected 1 to %d", version, entryVersionWithCounts)
 	}
-	decodedEntry := entry{payload: Payload{Body: reader.ReadBytes()}}
+	var decodedEntry entry
+	if (PayloadCodec{}).LacksPayload(data) {
+		decodedEntry.removedBodyBytes = int(reader.ReadUvarint())
+	} else {
+		decodedEntry.payload.Body = reader.ReadBytes()
+	}
 	decodedEntry.term, decodedEntry.checkedIndex = reader.ReadUvarint(), reader.ReadUvarint()
 	if version >= entryVersionWithOrigins {
 		decodedEntry.header = readHeader(&reader)

@@ -22,15 +22,16 @@ const (
 )
 
 // EncodeRecoverySnapshot returns the state from which a shard without a usable log continues at index. It has the
-// streams of the local replica, if any. They can lack flushed batches, which the leader finds in the batch index.
+// streams of the local replica, if any, as of its last release: a later batch can be lost, and its header would make a
+// resend a duplicate. They can lack flushed batches, which the leader finds in the batch index.
 func (m *Manager) EncodeRecoverySnapshot(shard model.ShardID, index uint64) []byte {
-	history := History{Base: NewTable()}
+	base := NewTable()
 	if r, err := m.getReplica(shard, model.CodeMoved); err == nil {
 		r.mutex.Lock()
-		history = History{Base: r.base, Headers: r.headers}
+		base = r.base
 		r.mutex.Unlock()
 	}
-	table := history.Base.Advance(history.Headers, index).Compact()
+	table := base.Advance(nil, index).Compact()
 	table.SpillIndex = index
 	table.restoreFence(m.options.Catalog.State(), shard)
 	table.spilledIndexTime = max(table.spilledIndexTime,
@@ -122,7 +123,8 @@ func (a *attempt) describeSkippedSequences() string {
 
 // ListOldestWatermarks returns, by tenant, the time from which the senders of the local replica of shard were about to
 // continue: the oldest declared watermark of the open streams, or the progress of a backfill without declarations.
-func (m *Manager) ListOldestWatermarks(shard model.ShardID) map[string]int64 {
+// With losesLog, it includes the oldest record of the unreleased entries.
+func (m *Manager) ListOldestWatermarks(shard model.ShardID, losesLog bool) map[string]int64 {
 	r, err := m.getReplica(shard, model.CodeMoved)
 	if err != nil {
 		return nil
@@ -155,6 +157,11 @@ func (m *Manager) ListOldestWatermarks(shard model.ShardID) map[string]int64 {
 	for key, stream := range r.table.Streams {
 		if stream.IsDelayed && !stream.IsClosed && lastReceiveTime-stream.ReceiveTime < int64(maxBackfillPause) {
 			addWatermark(key.Tenant, stream.NewestRecordTime)
+		}
+	}
+	for _, header := range r.headers {
+		if losesLog && !header.Times.IsEmpty() {
+			addWatermark(header.Stream.Tenant, header.Times.Start)
 		}
 	}
 	return watermarks

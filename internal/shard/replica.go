@@ -202,7 +202,7 @@ func (r *replica) Apply(index, term uint64, data []byte, local any) any {
 	case !isEffective:
 		return model.Errorf(model.CodeNotLeader, "the state of shard=%d changed while the batch was proposed", r.shard)
 	}
-	header.Index, header.BodyBytes = index, int64(len(logEntry.payload.Body))
+	header.Index, header.BodyBytes = index, int64(len(logEntry.payload.Body)+logEntry.removedBodyBytes)
 	r.removeKnownServicesLocked(header)
 	r.headers = append(r.headers, header)
 	r.addToSummaryLocked(header)

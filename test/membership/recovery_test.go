@@ -24,9 +24,15 @@ const noFlushConfiguration = "cluster: {flush_interval: 1h}"
 // sendNumberedBatch stores one record as a batch of one stream. Equal arguments give an exact retry.
 func (c *cluster) sendNumberedBatch(receiver *node, sequence uint64, start time.Time) (isDuplicate bool) {
 	c.t.Helper()
+	return c.sendNumberedText(receiver, sequence, start, "")
+}
+
+// sendNumberedText is sendNumberedBatch with text as the severity of the record.
+func (c *cluster) sendNumberedText(receiver *node, sequence uint64, start time.Time, text string) (isDuplicate bool) {
+	c.t.Helper()
 	connection := receiver.connect()
 	body, err := proto.Marshal(&logspb.LogsData{ResourceLogs: []*logspb.ResourceLogs{{ScopeLogs: []*logspb.ScopeLogs{{
-		LogRecords: []*logspb.LogRecord{{TimeUnixNano: uint64(start.UnixNano()) + sequence}},
+		LogRecords: []*logspb.LogRecord{{TimeUnixNano: uint64(start.UnixNano()) + sequence, SeverityText: text}},
 	}}}}})
 	requireSuccess(c.t, err)
 	batch := client.Batch{

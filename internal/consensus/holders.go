@@ -1,0 +1,133 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// The holders of a group are the half of its followers that get whole entries at once. The others usually get only
+// headers (header_only.go). The choice affects cost and latency, but not safety. journal/header-only-followers.md has
+// the measurements.
+const (
+	// minVotersWithHolders is the size from which a commit has three copies of each payload.
+	minVotersWithHolders = 5
+	holderChoiceTicks    = electionTicks / 4
+	// A follower is slow if its latency exceeds slowLatencyFactor times that of a commit, plus slowLatencyMargin. It then
+	// ranks last for slowFollowerTicks.
+	slowLatencyFactor = 2
+	slowLatencyMargin = 5 * time.Millisecond
+	slowFollowerTicks = 10 * electionTicks
+	// The stall timeout is stallLatencyFactor times the latency of a commit, within these bounds.
+	stallLatencyFactor               = 3
+	minStallTimeout, maxStallTimeout = 15 * time.Millisecond, 50 * time.Millisecond
+	// maxLatency limits a sample, so that the mean recovers soon after an outage.
+	maxLatency = time.Second
+	// latencySampleCount is the time constant of the mean, in samples.
+	latencySampleCount = 8
+)
+
+// appendLatency measures the time from an append with entries to its acknowledgement, for one append at a time.
+type appendLatency struct {
+	awaited, newest timedIndex // awaited is zero if every append is acknowledged.
+	mean            time.Duration
+}
+
+func (l *appendLatency) recordAppend(sent timedIndex) {
+	if l.newest = sent; l.awaited.index == 0 {
+		l.awaited = sent
+	}
+}
+
+func (l *appendLatency) recordAcknowledgement(index uint64, now time.Time) {
+	if l.awaited.index == 0 || index < l.awaited.index {
+		return
+	}
+	sample := min(now.Sub(l.awaited.time), maxLatency)
+	l.mean = cmp.Or(l.mean, sample) + (sample-cmp.Or(l.mean, sample))/latencySampleCount
+	if l.awaited = l.newest; index >= l.newest.index {
+		l.awaited = timedIndex{}
+	}
+}
+
+// getLatency returns the mean latency of a follower, or the age of its unacknowledged append if that is higher.
+func (s *followerState) getLatency(now time.Time) time.Duration {
+	switch {
+	case s.matchIndex == 0:
+		return maxLatency
+	case s.latency.awaited.index == 0:
+		return s.latency.mean
+	default:
+		return max(s.latency.mean, now.Sub(s.latency.awaited.time))
+	}
+}
+
+// PreferHolders permits header-only entries, and orders the voters by their suitability as holders, best first. Every
+// node of the cluster must be able to read such entries.
+func (g *Group) PreferHolders(rankedVoters []model.NodeID) {
+	g.host.inbox.postLazily(func() { g.replica.rankedVoters = rankedVoters })
+}
+
+// listFollowersByLatency returns the replica IDs of the other voters, fastest first.
+func (r *replica) listFollowersByLatency(now time.Time) []uint64 {
+	followers := slices.DeleteFunc(r.membership.listReplicaIDs(false), func(replicaID uint64) bool {
+		return replicaID == r.store.state.ReplicaID
+	})
+	slices.SortStableFunc(followers, func(a, b uint64) int {
+		return cmp.Compare(r.remotes[a].getLatency(now), r.remotes[b].getLatency(now))
+	})
+	return followers
+}
+
+func (r *replica) getStallTimeout() time.Duration {
+	if r.holders == nil {
+		return defaultStallTimeout
+	}
+	return min(max(stallLatencyFactor*r.commitLatency, minStallTimeout), maxStallTimeout)
+}
+
+// clearHolders makes the leader send every entry that exists before the next chooseHolders with its payload.
+func (r *replica) clearHolders() { r.holders = nil }
+
+// chooseHolders selects the best-ranked followers that are not slow, if the group can have header-only entries.
+func (r *replica) chooseHolders() {
+	if r.host.options.Payloads == nil || r.rankedVoters == nil || r.promptFollowers == nil || r.payloadCheck != nil ||
+		len(r.membership.Members) < minVotersWithHolders || r.store.getLatestMembership().Index > r.membership.Index {
+		r.clearHolders()
+		return
+	}
+	if r.holders == nil {
+		r.lastWholeIndex = r.store.getLastIndex()
+	}
+	now, tickCount, holderCount := time.Now(), r.host.tickCount, len(r.promptFollowers)
+	followers := r.listFollowersByLatency(now)
+	r.commitLatency = r.remotes[followers[holderCount-1]].getLatency(now)
+	ranks := map[uint64]int{}
+	for _, replicaID := range followers {
+		remote := r.remotes[replicaID]
+		if remote.getLatency(now) > slowLatencyFactor*r.commitLatency+slowLatencyMargin {
+			remote.slowUntilTick = tickCount + slowFollowerTicks
+		}
+		if ranks[replicaID] = slices.Index(r.rankedVoters, remote.peer.ID); ranks[replicaID] < 0 {
+			ranks[replicaID] = len(r.rankedVoters)
+		}
+		if tickCount < remote.slowUntilTick {
+			ranks[replicaID] = len(r.rankedVoters) + 1 // The stable sort orders the slow followers by latency.
+		}
+	}
+	slices.SortStableFunc(followers, func(a, b uint64) int { return cmp.Compare(ranks[a], ranks[b]) })
+	r.holders = followers[:holderCount]
+}
+
+// listPayloadHolders returns the voters among caughtUp to which the leader sends whole entries.
+func (r *replica) listPayloadHolders(caughtUp []model.NodeID) (nodes []model.NodeID) {
+	for _, member := range r.membership.Members {
+		if !member.IsLearner && member.ReplicaID != r.store.state.ReplicaID && slices.Contains(caughtUp, member.Peer.ID) &&
+			(r.holders == nil || slices.Contains(r.holders, member.ReplicaID)) {
+			nodes = append(nodes, member.Peer.ID)
+		}
+	}
+	return nodes
+}
