@@ -56,6 +56,14 @@ type outbox struct {
 // envelopePrefixSegments is the number of elements of outbox.segments that precede the data of the entries.
 const envelopePrefixSegments = 2
 
+// getAppendLane keeps the commits of the catalog, which every pin and seal awaits, from queueing behind batches.
+func (r *replica) getAppendLane() rpc.Lane {
+	if r.group.id == undeferredGroup {
+		return rpc.Control
+	}
+	return rpc.Log
+}
+
 func (r *replica) sendMessage(message *pb.Message) {
 	remote, h := r.remotes[message.GetTo()], r.host
 	if remote == nil {
@@ -64,7 +72,7 @@ func (r *replica) sendMessage(message *pb.Message) {
 	key := outboxKey{peer: remote.peer, lane: rpc.Control}
 	switch message.GetType() {
 	case pb.MsgApp, pb.MsgAppResp:
-		key.lane = rpc.Log
+		key.lane = r.getAppendLane()
 	case pb.MsgHeartbeat:
 		if message.GetTerm() == r.leaderTerm {
 			message.Context = r.encodeHeartbeatContext()

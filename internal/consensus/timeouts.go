@@ -197,7 +197,7 @@ func (r *replica) hasSentPendingBytes() bool {
 	h, progress := r.host, &r.progress
 	if progress.backlogs == nil && h.tickCount-progress.tick > electionTicks {
 		for _, remote := range r.remotes {
-			backlog := h.options.Transport.GetBacklog(h.resolvePeer(remote.peer), rpc.Log)
+			backlog := h.options.Transport.GetBacklog(h.resolvePeer(remote.peer), r.getAppendLane())
 			progress.backlogs = append(progress.backlogs, backlog)
 		}
 	}
