@@ -19,6 +19,9 @@ const testHeaderFlag = 0x80
 type testCodec struct{}
 
 func (testCodec) RemovePayload(data []byte) []byte {
+	if len(data) == 0 {
+		return data
+	}
 	return append([]byte{data[0] | testHeaderFlag}, data[1:]...)
 }
 
