@@ -103,7 +103,7 @@ func TestResendOfABatchWhoseHeaderAloneSurvivesIsStored(t *testing.T) {
 
 func TestRecoveryBesideOneHolderKeepsTheLog(t *testing.T) {
 	c := startHeaderOnlyCluster(t)
-	lost := append(c.holders[1:], c.headerNodes[0])
+	lost := slices.Concat(c.holders[1:], c.headerNodes[:1])
 	killNodes(lost...)
 	c.waitUntilDown(c.observer, lost...)
 	hasAllPayloads := true // The holders can have changed between the batches.
