@@ -4,9 +4,10 @@
 // background tasks start one. Under a context without a Controller, nothing is limited.
 //
 // Invariants:
-//   - A free CPU slot goes to the highest Class that waits, apart from the guaranteed shares. Within a Class, tenants
-//     take turns, and so do the requests of a tenant, of which all calls of one investigation count as one. Raft and
-//     sealing take no slot.
+//   - A free CPU slot goes to the first Class of priorityOrder that waits, apart from the guaranteed shares. Within a
+//     Class, tenants take turns, and so do the requests of a tenant, of which all calls of one investigation count as
+//     one. Raft and sealing take no slot.
+//   - A node's Load depends only on its own measurements and on absolute thresholds.
 //   - Holding a CPU slot cannot deadlock: blocking calls suspend it, and it expires after slotLease without Yield.
 //   - Reservations stay within the pool, and each Class leaves part of it to the higher ones. Only the sole holder of a
 //     Class that writes, or one large batch, may exceed a limit, so that every batch, flush, repair and merge can run.
@@ -16,6 +17,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -26,18 +28,37 @@ import (
 // Class is the priority of a request. The values are sent between nodes.
 type Class uint8
 
-// The classes, from the highest priority to the lowest.
+// The classes. See priorityOrder.
 const (
 	Ingest Class = iota // Decoding and committing a batch.
 	Upload              // The body of a batch. As part of Ingest, bodies could leave no memory for their own decoding.
-	Flush
-	Repair // Also the other moves between disks.
+	Flush               // Also rollups.
+	Repair              // Also the other moves between disks.
 	Investigation
 	Merge    // Also other maintenance.
 	ColdMove // Apart from Merge, which an outage of the object store must not stall.
 	Read
+	Analysis // The periodic analysis of a tenant. A node of 0.6.0 serves its calls as Read.
 	classCount
 )
+
+// priorityOrder has the classes from the highest priority to the lowest. Flush precedes Ingest, because a batch that is
+// accepted ahead of it only fills the memtables. Overload then shows in one queue, that of Ingest.
+var priorityOrder = [classCount]Class{Flush, Ingest, Upload, Analysis, Investigation, Repair, Merge, ColdMove, Read}
+
+// ranks has the index of each Class in priorityOrder.
+var ranks = func() (ranks [classCount]int) {
+	for rank, class := range priorityOrder {
+		ranks[class] = rank
+	}
+	return ranks
+}()
+
+// isBackground reports whether no client waits for the work of c.
+func (c Class) isBackground() bool { return c == Repair || c == Merge || c == ColdMove }
+
+// isInteractive reports whether the latency of investigations depends on the work of c.
+func (c Class) isInteractive() bool { return c == Analysis || c == Investigation }
 
 // classPolicy has the limits of a Class.
 type classPolicy struct {
@@ -56,10 +77,14 @@ var policies = [classCount]classPolicy{
 	Ingest: {name: "ingest", memoryPercent: 35, workingPercent: 35, poolPercent: 100},
 	Upload: {name: "upload", memoryPercent: 15, workingPercent: 15, poolPercent: 95},
 	Flush:  {name: "flush", memoryPercent: 25, workingPercent: 25, poolPercent: 100},
-	Repair: {name: "repair", memoryPercent: 10, workingPercent: 10, poolPercent: 90},
+	Repair: {name: "repair", guaranteedCPUPercent: 10, memoryPercent: 10, workingPercent: 10, poolPercent: 90},
 	Investigation: {
 		name: "investigation", guaranteedCPUPercent: 25,
 		memoryPercent: 60, workingPercent: 20, poolPercent: 85, isQuery: true,
+	},
+	Analysis: {
+		name: "analysis", guaranteedCPUPercent: 25,
+		memoryPercent: 60, workingPercent: 20, poolPercent: 90, isQuery: true,
 	},
 	Merge:    {name: "merge", guaranteedCPUPercent: 15, memoryPercent: 40, workingPercent: 40, poolPercent: 65},
 	ColdMove: {name: "cold_move", memoryPercent: 10, workingPercent: 10, poolPercent: 65},
@@ -85,6 +110,7 @@ type Controller struct {
 	retries, hedges tokenBucket
 	executingReads  executingReads
 	origins         originTable
+	loads           loadTable
 }
 
 // NewController returns a Controller. It starts no goroutine.
@@ -95,6 +121,7 @@ func NewController(options Options) *Controller {
 		retries:   tokenBucket{capacity: retryBurstCount, tokensPerSecond: retriesPerSecond},
 		hedges:    tokenBucket{capacity: hedgeBurstCount, tokensPerSecond: hedgesPerSecond},
 	}
+	c.loads.own.Store(&Load{})
 	c.executingReads.requests = map[*Request]executingRead{}
 	if options.Registerer != nil {
 		options.Registerer.MustRegister(prometheus.CollectorFunc(c.collectMetrics))
@@ -118,9 +145,10 @@ type Request struct {
 type scope struct {
 	context.Context
 
-	request      *Request
-	slot         *slot // Nil outside Run.
-	workingDepth int   // The number of enclosing calls of UseMemory.
+	request       *Request
+	slot          *slot     // Nil outside Run.
+	workingDepth  int       // The number of enclosing calls of UseMemory.
+	pauseDeadline time.Time // See WithPauses.
 }
 
 type scopeKey struct{}
@@ -214,7 +242,11 @@ func (c *Controller) StartCall(ctx context.Context, reader *wire.Reader) (contex
 	if classNumber == 0 {
 		return ctx, unlimitedScope.request
 	}
-	ctx, request := c.Start(ctx, Class(min(classNumber&^originFlag-1, uint64(Read))), tenant)
+	class := Read
+	if number := classNumber&^originFlag - 1; number < uint64(classCount) {
+		class = Class(number)
+	}
+	ctx, request := c.Start(ctx, class, tenant)
 	if classNumber&originFlag != 0 {
 		request.origin = originID(reader.ReadUvarint())
 	}

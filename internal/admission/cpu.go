@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"runtime/debug"
+	"time"
 )
 
 // Run calls work while it holds a CPU slot. Work that can exceed a few milliseconds calls Yield, and passes its context
@@ -55,7 +56,22 @@ func (s *scope) yield(ctx context.Context) error {
 	if slots.getSliceAge(s.slot, slots.getTime()) < sliceDuration {
 		return nil
 	}
+	if !s.pauseDeadline.IsZero() {
+		if err := WaitUntilCaughtUp(ctx, time.Until(s.pauseDeadline)); err != nil {
+			return err
+		}
+		if slots.getSliceAge(s.slot, slots.getTime()) < sliceDuration {
+			return nil // The end of a pause has begun a new slice.
+		}
+	}
 	return slots.acquire(ctx, s.slot)
+}
+
+// WithPauses returns ctx for work that can wait. During the next maxDelay, Yield blocks while the node is behind.
+func WithPauses(ctx context.Context, maxDelay time.Duration) context.Context {
+	pausingScope := *getScope(ctx)
+	pausingScope.Context, pausingScope.pauseDeadline = ctx, time.Now().Add(maxDelay)
+	return &pausingScope
 }
 
 // Suspension is the result of Suspend.

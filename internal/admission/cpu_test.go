@@ -24,16 +24,22 @@ type workload struct {
 func TestSlotShares(t *testing.T) {
 	testCases := map[string][]workload{
 		"investigations precede reads":   {{Investigation, "a", 8, 90, 97}, {Read, "a", 100, 3, 10}},
-		"merges have a guaranteed share": {{Investigation, "a", 50, 78, 87}, {Merge, "", 4, 13, 22}},
-		"merges precede reads":           {{Merge, "", 8, 90, 97}, {Read, "a", 8, 3, 10}},
-		"repair precedes investigations": {{Repair, "", 8, 65, 78}, {Investigation, "a", 8, 22, 35}},
+		"merges have a guaranteed share": {{Investigation, "a", 50, 78, 89}, {Merge, "", 4, 11, 22}},
+		"merges leave reads a third":     {{Merge, "", 8, 62, 70}, {Read, "a", 8, 30, 38}},
+		"investigations precede repair":  {{Repair, "", 8, 7, 17}, {Investigation, "a", 8, 83, 93}},
+		"flushes leave a third":          {{Flush, "", 8, 62, 70}, {Investigation, "a", 8, 30, 38}},
+		"searches cannot delay analyses": {{Analysis, "a", 8, 62, 70}, {Investigation, "a", 200, 30, 38}},
 		"tenants share equally":          {{Read, "a", 100, 45, 55}, {Read, "b", 6, 45, 55}},
 		"requests share equally":         {{Read, "a", 100, 40, 60}, {Read, "a", 10, 40, 60}},
 	}
 	for name, workloads := range testCases {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				for index, percent := range measureShares(t, 0, workloads) {
+				percents, stepCount := measureShares(t, workloads)
+				if stepCount < 11_900 || stepCount > 12_100 {
+					t.Errorf("step_count=%d, expected 12,000 from 6 slots", stepCount)
+				}
+				for index, percent := range percents {
 					if load := workloads[index]; percent < load.minPercent || percent > load.maxPercent {
 						t.Errorf("workload=%+v has percent=%d", load, percent)
 					}
@@ -43,29 +49,55 @@ func TestSlotShares(t *testing.T) {
 	}
 }
 
-func TestMergeShareGrowsWithUrgency(t *testing.T) {
-	for urgency, expectedPercent := range map[float64]int{0: 15, 0.5: 30, 1: 45} {
+func TestInvestigationGetsASlotAtOnceBesideWorkThatNeverYields(t *testing.T) {
+	for _, classes := range [][]Class{{Merge}, {Flush}, {Flush, Merge, Repair, Analysis}, {Ingest, Flush}} {
 		synctest.Test(t, func(t *testing.T) {
-			percents := measureShares(t, urgency, []workload{
-				{class: Merge, goroutineCount: 4}, {class: Investigation, goroutineCount: 50}, {class: Flush, goroutineCount: 8},
-			})
-			if percents[0] < expectedPercent-5 || percents[0] > expectedPercent+7 || min(percents[1], percents[2]) < 15 {
-				t.Errorf("urgency=%v gives percents=%v, expected %d for merges", urgency, percents, expectedPercent)
+			controller := NewController(Options{ProcessorCount: 4})
+			ctx, cancel := context.WithCancel(t.Context())
+			var group sync.WaitGroup
+			defer group.Wait()
+			defer cancel()
+			for _, class := range slices.Repeat(classes, 4) {
+				ctx, _ := controller.Start(ctx, class, "")
+				group.Go(func() {
+					_ = RunEach(ctx, 1e6, func(context.Context, int) error {
+						time.Sleep(7 * time.Millisecond)
+						return nil
+					})
+				})
+			}
+			for range 20 {
+				time.Sleep(50 * time.Millisecond)
+				ctx, _ := controller.Start(ctx, Investigation, "a")
+				startedAt := time.Now()
+				if err := Run(ctx, doNothing); err != nil || time.Since(startedAt) > 0 {
+					t.Fatalf("beside classes=%v: err=%v after delay=%s", classes, err, time.Since(startedAt))
+				}
 			}
 		})
 	}
 }
 
-func measureShares(t *testing.T, mergeUrgency float64, workloads []workload) (percents []int) {
+func TestFlushesPrecedeIngest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		percents, stepCount := measureShares(t, []workload{{class: Flush, goroutineCount: 8},
+			{class: Ingest, tenant: "a", goroutineCount: 20}, {class: Ingest, tenant: "b", goroutineCount: 20}})
+		if percents[0] < 48 || percents[0] > 52 || stepCount < 15_900 {
+			t.Errorf("percents=%v of step_count=%d, expected half of 16,000 for flushes", percents, stepCount)
+		}
+	})
+}
+
+// measureShares runs workloads for 2,000 steps on 8 processors.
+func measureShares(t *testing.T, workloads []workload) (percents []int, totalCount int) {
 	controller := NewController(Options{ProcessorCount: 8})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	stepCounts, totalCount := make([]int, len(workloads)), 0
+	stepCounts := make([]int, len(workloads))
 	for index, load := range workloads {
 		ctx, _ := controller.Start(ctx, load.class, load.tenant)
-		SetMergeUrgency(ctx, mergeUrgency)
 		compute := func(ctx context.Context) error {
 			for Yield(ctx) == nil {
 				time.Sleep(time.Millisecond + rand.N(time.Microsecond))
@@ -81,14 +113,11 @@ func measureShares(t *testing.T, mergeUrgency float64, workloads []workload) (pe
 		}
 	}
 	group.Wait()
-	if totalCount < 11_900 || totalCount > 12_100 {
-		t.Errorf("step_count=%d, expected 12,000 from 6 slots", totalCount)
-	}
 	expectIdle(t, controller)
 	for _, stepCount := range stepCounts {
 		percents = append(percents, 100*stepCount/totalCount)
 	}
-	return percents
+	return percents, totalCount
 }
 
 func expectIdle(t *testing.T, controller *Controller) {

@@ -2,12 +2,9 @@ package admission
 
 import (
 	"context"
-	"maps"
 	"math"
-	"slices"
+	"sync/atomic"
 	"time"
-
-	"github.com/epochstore/epochstore/internal/model"
 )
 
 const (
@@ -18,20 +15,55 @@ const (
 	MinHighLoad = 0.35
 	// MinSaturatedLoad is the Load.Write from which a node is about to refuse batches.
 	MinSaturatedLoad = 0.7
-	// A node is overloaded once its Load.Write reaches both minOverload and overloadRatio times the median.
-	minOverload, overloadRatio = 0.45, 1.6
 	// A node has a backlog while minBacklogCount investigations wait for a slot, averaged over backlogAveragingTime.
 	minBacklogCount, backlogAveragingTime = 2.5, 2 * time.Second
+	// maxBusyWithRoom leaves the processor time for one more of about four shards, and for merges.
+	maxBusyWithRoom      = 0.75
+	caughtUpPollInterval = 100 * time.Millisecond
 )
 
-// Load is the recent number of held CPU slots for each processor. It counts wall time, so it also rises if the
-// processors are slow, or shared with other processes or virtual machines. It is sent between nodes.
+// Cause is why a node is behind. The values are sent between nodes.
+type Cause uint8
+
+// The causes. A lack of processor time also shows as the later ones.
+const (
+	NotBehind      Cause = iota
+	SchedulerDelay       // Runnable goroutines wait, for the process's own work or for what the host withholds.
+	IngestDelay          // Batches wait for a CPU slot.
+	SyncDelay            // The log's fsyncs are slow.
+	FullMemtables
+	causeCount
+)
+
+var causeNames = [causeCount]string{"none", "scheduler_delay", "ingest_delay", "sync_delay", "full_memtables"}
+
+func (c Cause) String() string {
+	if c >= causeCount {
+		return "unknown"
+	}
+	return causeNames[c]
+}
+
+// Load is the one measure of how busy a node is. Its zero value is that of an idle node. It is sent between nodes.
 type Load struct {
+	// Write and Investigation are the recent numbers of held CPU slots for each processor.
 	Write         float64 `cbor:"1,keyasint,omitempty"` // Of Ingest and Flush.
 	Investigation float64 `cbor:"2,keyasint,omitempty"`
 	// WaitingCount is the recent number of investigations that wait for a slot.
 	WaitingCount float64 `cbor:"3,keyasint,omitempty"`
+	Cause        Cause   `cbor:"4,keyasint,omitempty"`
+	// WasBehind is true while the node is behind, and for recoveryDuration afterwards.
+	WasBehind bool `cbor:"5,keyasint,omitempty"`
+	// Busy is the recent share of the processors that ran anything but background work, from 0 to 1. It counts wall time,
+	// so it also rises if the processors are slow, or shared with other processes or virtual machines.
+	Busy float64 `cbor:"6,keyasint,omitempty"`
 }
+
+// IsBehind reports whether the node does not keep up with its writes. It then takes no work that can wait or move.
+func (l Load) IsBehind() bool { return l.Cause != NotBehind }
+
+// HasRoom reports whether the node can take another leadership.
+func (l Load) HasRoom() bool { return !l.IsBehind() && !l.WasBehind && l.Busy < maxBusyWithRoom }
 
 // HasBacklog reports whether investigations delay each other on the node.
 func (l Load) HasBacklog() bool { return l.WaitingCount >= minBacklogCount }
@@ -87,18 +119,36 @@ func (c *Controller) GetLoad() Load {
 		return queue.load.updateSlotCount(s.getTime(), queue.busyTime) / float64(s.processorCount)
 	}
 	waitingCount := float64(s.classes[Investigation].countWaitingRequests())
-	return Load{
-		Write: measureClass(Ingest) + measureClass(Flush), Investigation: measureClass(Investigation),
-		WaitingCount: s.waitingInvestigations.addSample(s.getTime(), backlogAveragingTime, waitingCount),
-	}
+	load := *c.loads.own.Load()
+	load.Write, load.Investigation = measureClass(Ingest)+measureClass(Flush), measureClass(Investigation)
+	load.WaitingCount = s.waitingInvestigations.addSample(s.getTime(), backlogAveragingTime, waitingCount)
+	return load
 }
 
-// ComputeOverloads returns each Load.Write of writeLoads as a multiple of the one from which a node should leave work to
-// the others. Fewer than half of the nodes reach 1.
-func ComputeOverloads(writeLoads map[model.NodeID]float64) map[model.NodeID]float64 {
-	overloads, sortedLoads := map[model.NodeID]float64{}, slices.Sorted(maps.Values(writeLoads))
-	for id, load := range writeLoads {
-		overloads[id] = load / max(minOverload, overloadRatio*sortedLoads[len(sortedLoads)/2])
+// SetLoad replaces the measurements of a LoadMonitor in the result of GetLoad.
+func (c *Controller) SetLoad(load Load) {
+	c.loads.own.Store(&load)
+	c.scheduler.isBehind.Store(load.IsBehind())
+}
+
+// WaitUntilCaughtUp returns once the node of ctx is not behind, or after maxWait. Its error is that of ctx.
+func WaitUntilCaughtUp(ctx context.Context, maxWait time.Duration) error {
+	controller := getScope(ctx).request.controller
+	if controller == nil || maxWait <= 0 || !controller.scheduler.isBehind.Load() {
+		return ctx.Err()
 	}
-	return overloads
+	suspension := Suspend(ctx)
+	defer suspension.Resume()
+	for deadline := time.Now().Add(maxWait); controller.scheduler.isBehind.Load() && time.Now().Before(deadline); {
+		if err := Sleep(suspension.GetContext(), min(caughtUpPollInterval, time.Until(deadline))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadTable has the last Load of this node and of all nodes.
+type loadTable struct {
+	own   atomic.Pointer[Load]
+	peers atomic.Pointer[receivedLoads]
 }

@@ -16,6 +16,8 @@ var (
 	memoryRefusalsMetric = newDescription("memory_refusals_total", "Reservations refused for lack of memory.", "class")
 	budgetRefusalsMetric = newDescription("budget_refusals_total", "Tasks of investigations refused for a limit.", "limit")
 	panicsMetric         = newDescription("panics_total", "Panics that ended a request or a step instead of the node.")
+	behindMetric         = newDescription("behind", "Is 1 for the cause for which the node is behind.", "cause")
+	busyMetric           = newDescription("busy_ratio", "Recent share of the processors that ran other than background work.")
 	extraAttemptsMetric  = newDescription("extra_attempts_total", "Requests to the retry budget.", "kind", "status")
 )
 
@@ -46,6 +48,15 @@ func (c *Controller) collectMetrics(output chan<- prometheus.Metric) {
 		addCounter(expiredSlotsMetric, float64(queues[class].expiredCount), policy.name)
 		addGauge(reservedBytesMetric, memory[class].usedBytes, policy.name)
 		addCounter(memoryRefusalsMetric, float64(memory[class].refusalCount), policy.name)
+	}
+	load := c.GetLoad()
+	output <- prometheus.MustNewConstMetric(busyMetric, prometheus.GaugeValue, load.Busy)
+	for cause := NotBehind + 1; cause < causeCount; cause++ {
+		var value int64
+		if cause == load.Cause {
+			value = 1
+		}
+		addGauge(behindMetric, value, cause.String())
 	}
 	addCounter(panicsMetric, float64(GetPanicCount()))
 	addCounter(budgetRefusalsMetric, float64(c.origins.taskRefusalCount.Load()), "tasks")

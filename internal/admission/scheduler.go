@@ -16,16 +16,15 @@ const (
 	minRescheduleNanos = 100_000
 	// slotLease is the time without Yield after which waiters take a slot. Its holder continues without one.
 	slotLease = 250 * time.Millisecond
-	// displacementDelay is the shorter time after which a higher class no longer waits for that slot.
+	// displacementDelay is the shorter time after which a higher class no longer waits for that slot. The interactive
+	// classes get their first bulkSlotCount slots without any wait for the background ones.
 	displacementDelay = 10 * time.Millisecond
 	// A class preempts the lower ones while its saturatedUntil is minSaturationLead ahead, which takes twice that time
 	// with all shared slots.
 	minSaturationLead, maxSaturationLead = 250 * time.Millisecond, time.Second
-	// maxGuaranteedCredit is the idle time for which a class accumulates its guaranteed share.
-	maxGuaranteedCredit = 50 * time.Millisecond
-	// The guarantee of Merge at the highest urgency. With those of the other classes, it leaves a quarter to Flush. The
-	// credit covers the waits for remote inputs.
-	urgentMergePercent, urgentMergeCredit = 45, 500 * time.Millisecond
+	// maxGuaranteedCredit is the idle time for which a class accumulates its guaranteed share. The longer one covers a
+	// burst of investigations.
+	maxGuaranteedCredit, maxInteractiveCredit = 50 * time.Millisecond, 500 * time.Millisecond
 )
 
 // IngestQueueLimits applies to each queue in which a batch waits.
@@ -34,12 +33,16 @@ var IngestQueueLimits = QueueLimits{
 }
 
 // scheduler grants the CPU slots. Go's scheduler has no priorities, and polls the network only every 10 ms unless a
-// processor is idle. So the classes below Ingest share fewer slots than there are processors, and Ingest, which does
-// not wait for them, also displaces them.
+// processor is idle. So all classes but Ingest share fewer slots than there are processors. Flush and Ingest wait only
+// for each other, and displace the other classes at their next Yield.
 type scheduler struct {
 	processorCount  int64
 	sharedSlotCount int64
-	origin          time.Time // Of the monotonic times below.
+	// bulkSlotCount limits Analysis, and Flush together with the background classes, so that their long computations
+	// leave a shared slot to short ones. While isBehind, Flush can use all shared slots.
+	bulkSlotCount int64
+	isBehind      atomic.Bool
+	origin        time.Time // Of the monotonic times below.
 
 	rescheduledAtNanos atomic.Int64
 
@@ -55,11 +58,9 @@ type scheduler struct {
 type classQueue struct {
 	fairQueue
 
-	guaranteedPercent int64         // See classPolicy and SetMergeUrgency.
-	maxCredit         time.Duration // See maxGuaranteedCredit.
-	guaranteedAt      time.Duration // From when the class has had less than its guaranteed share.
-	busyTime          time.Duration
-	load              loadAverage
+	guaranteedAt time.Duration // From when the class has had less than its guaranteed share.
+	busyTime     time.Duration
+	load         loadAverage
 	// saturatedUntil lies ahead while the class has recently used more than two thirds of the shared slots.
 	saturatedUntil time.Duration
 	expiredCount   int64
@@ -78,27 +79,12 @@ type slot struct {
 
 func newScheduler(processorCount int64) *scheduler {
 	s := &scheduler{
-		processorCount: max(processorCount, 2), sharedSlotCount: max(processorCount*3/4, 1), origin: time.Now(),
+		processorCount: max(processorCount, 2), sharedSlotCount: max(processorCount*3/4, 1),
+		bulkSlotCount: max(processorCount/2, 1), origin: time.Now(),
 	}
 	// Decoding does not yield, so a tenant gets at most 3/4 of processorCount.
 	s.classes[Ingest].getTenantLimit = func(string) int64 { return s.processorCount * 3 / 4 }
-	for class, policy := range policies {
-		s.classes[class].guaranteedPercent, s.classes[class].maxCredit = policy.guaranteedCPUPercent, maxGuaranteedCredit
-	}
 	return s
-}
-
-// SetMergeUrgency raises the guaranteed share of Merge on the node of ctx in proportion to urgency, which is from 0 to 1.
-func SetMergeUrgency(ctx context.Context, urgency float64) {
-	controller := getScope(ctx).request.controller
-	if controller == nil {
-		return
-	}
-	s, basePercent := controller.scheduler, policies[Merge].guaranteedCPUPercent
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.classes[Merge].guaranteedPercent = basePercent + int64(urgency*float64(urgentMergePercent-basePercent))
-	s.classes[Merge].maxCredit = maxGuaranteedCredit + time.Duration(urgency*float64(urgentMergeCredit-maxGuaranteedCredit))
 }
 
 func (s *scheduler) getTime() time.Duration { return time.Since(s.origin) }
@@ -113,34 +99,52 @@ func (s *scheduler) hasWaiters(class Class) bool {
 	return s.classes[class].waiterCount > 0
 }
 
-// countSharedSlotsLocked returns the number of shared slots that class has to wait for.
-func (s *scheduler) countSharedSlotsLocked(class Class, now time.Duration) (count int64) {
+// countSharedSlotsLocked returns the number of shared slots that class has to wait for, and how many of those are of
+// Flush or a background class.
+func (s *scheduler) countSharedSlotsLocked(class Class, now time.Duration) (count, bulkCount int64) {
+	displacesBackground := class.isInteractive() && s.classes[Analysis].held+s.classes[Investigation].held < s.bulkSlotCount
 	for _, heldSlot := range s.holders {
 		owner := heldSlot.request.class
-		if owner != Ingest && (owner <= class || s.getSliceAge(heldSlot, now) < displacementDelay) {
-			count++
+		if owner == Ingest || displacesBackground && owner.isBackground() ||
+			ranks[owner] > ranks[class] && s.getSliceAge(heldSlot, now) >= displacementDelay {
+			continue
+		}
+		if count++; owner == Flush || owner.isBackground() {
+			bulkCount++
 		}
 	}
-	return count
+	return count, bulkCount
 }
 
 // isPreemptedLocked reports whether a higher class has been using most of the shared slots.
 func (s *scheduler) isPreemptedLocked(class Class) bool {
 	threshold := s.getTime() + minSaturationLead
-	for higher := Flush; higher < class; higher++ {
-		if s.classes[higher].saturatedUntil > threshold {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(priorityOrder[:ranks[class]], func(higher Class) bool {
+		return higher != Ingest && s.classes[higher].saturatedUntil > threshold
+	})
 }
 
 func (s *scheduler) hasFreeSlotLocked(class Class, now time.Duration) bool {
-	freeCount := s.processorCount - s.classes[Ingest].held
-	if class == Ingest {
-		return freeCount > 0
+	ingestCount, flushCount := s.classes[Ingest].held, s.classes[Flush].held
+	if class == Ingest || class == Flush {
+		return ingestCount+flushCount < s.processorCount &&
+			(class == Ingest || flushCount < s.bulkSlotCount || flushCount < s.sharedSlotCount && s.isBehind.Load())
 	}
-	return s.countSharedSlotsLocked(class, now) < min(s.sharedSlotCount, freeCount)
+	count, bulkCount := s.countSharedSlotsLocked(class, now)
+	return count < min(s.sharedSlotCount, s.processorCount-ingestCount) &&
+		(class != Analysis || s.classes[Analysis].held < s.bulkSlotCount) &&
+		(!class.isBackground() || bulkCount < s.bulkSlotCount)
+}
+
+// isBelowGuaranteeLocked reports whether class gets a slot ahead of the higher classes. An interactive class gets it
+// beside them, so that it does not depend on how often they yield.
+func (s *scheduler) isBelowGuaranteeLocked(class Class, now time.Duration) bool {
+	queue := &s.classes[class]
+	if now < queue.guaranteedAt || queue.held*100 >= policies[class].guaranteedCPUPercent*s.sharedSlotCount {
+		return false
+	}
+	count, _ := s.countSharedSlotsLocked(class, now)
+	return class.isInteractive() || count < s.sharedSlotCount
 }
 
 // acquire ends the slice of target, if it has one, and waits for its next. It returns at once if another goroutine
@@ -152,7 +156,7 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	}
 	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms.
 	now := int64(s.getTime())
-	if target.request.class > Flush && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
+	if ranks[target.request.class] > ranks[Upload] && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
 		s.rescheduledAtNanos.Store(now)
 		defer runtime.Gosched()
 	}
@@ -224,10 +228,14 @@ func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
 	queue.busyTime += elapsedTime
 	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+3*elapsedTime/time.Duration(2*s.sharedSlotCount),
 		now+maxSaturationLead)
-	if percent := queue.guaranteedPercent; percent > 0 {
+	if percent := policies[target.request.class].guaranteedCPUPercent; percent > 0 {
+		maxCredit := maxGuaranteedCredit
+		if target.request.class.isInteractive() {
+			maxCredit = maxInteractiveCredit
+		}
 		// The upper bound keeps time that no other class needed from counting against the guarantee later.
 		repayment := elapsedTime * 100 / time.Duration(percent*s.sharedSlotCount)
-		queue.guaranteedAt = min(max(queue.guaranteedAt, now-elapsedTime-queue.maxCredit), now) + repayment
+		queue.guaranteedAt = min(max(queue.guaranteedAt, now-elapsedTime-maxCredit), now) + repayment
 	}
 }
 
@@ -252,15 +260,12 @@ func (s *scheduler) grantLocked(now time.Duration) {
 }
 
 func (s *scheduler) selectWaiterLocked(now time.Duration) *waiter {
-	for class := range classCount {
-		queue := &s.classes[class]
-		if queue.waiterCount > 0 && now >= queue.guaranteedAt &&
-			s.countSharedSlotsLocked(class, now) < s.sharedSlotCount &&
-			queue.held*100 < queue.guaranteedPercent*s.sharedSlotCount {
-			return queue.peek()
+	for _, class := range priorityOrder {
+		if s.classes[class].waiterCount > 0 && s.isBelowGuaranteeLocked(class, now) {
+			return s.classes[class].peek()
 		}
 	}
-	for class := range classCount {
+	for _, class := range priorityOrder {
 		if s.classes[class].waiterCount > 0 && s.hasFreeSlotLocked(class, now) {
 			if next := s.classes[class].peek(); next != nil {
 				return next

@@ -49,8 +49,8 @@ type Options struct {
 	ReportDisk func() catalog.DiskUsage
 	// ReportLatencies returns what the leader compares between nodes. Without it, no node becomes degraded.
 	ReportLatencies func() outlier.Report
-	// ReportLoad is optional. Without it, the cores of all nodes count as equally fast.
-	ReportLoad func() admission.Load
+	// Admission provides the load of this node, and receives those of all. Without it, every node counts as idle.
+	Admission *admission.Controller
 	// IsCatchingUp delays the leaderships that this node gets for balance. Optional.
 	IsCatchingUp func() bool
 	// TakeShardBytes returns placement.LoadReport.ShardBytes. Optional.

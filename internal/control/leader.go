@@ -42,12 +42,14 @@ type leader struct {
 	// retirementSlot is held from the check of a command that retires a node until its commit.
 	retirementSlot *semaphore.Weighted
 
-	mutex      sync.Mutex
-	heartbeats map[model.NodeID]receivedHeartbeat
-	reports    map[model.ShardID]ShardReport // Received since the last seal.
-	loads      placement.LoadMeter
-	fenced     fencedReports
-	refusals   refusalSet // Received since the last seal.
+	mutex          sync.Mutex
+	heartbeats     map[model.NodeID]receivedHeartbeat
+	reports        map[model.ShardID]ShardReport // Received since the last seal.
+	loads          placement.LoadMeter
+	encodedLoads   []byte // See encodeLoadsLocked.
+	loadsEncodedAt time.Time
+	fenced         fencedReports
+	refusals       refusalSet // Received since the last seal.
 	// isSealedAsDown has the nodes that are down in the newest seal, which may not be applied yet.
 	isSealedAsDown map[model.NodeID]bool
 	// committedSealTime is when the newest committed seal of this leader was built, at committedClusterTime.
@@ -161,7 +163,7 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 		}
 	}
 	grant := l.grantLeaseLocked(message.Node)
-	grant.Observations = l.observeLocked()
+	grant.Observations, grant.Loads = l.observeLocked(), l.encodeLoadsLocked()
 	grant.CanBeDeposed = time.Since(l.replica.group.Status().ConfirmedAt) > maxConfirmationAge
 	if l.committedClusterTime != 0 {
 		grant.ClusterTime = l.committedClusterTime + int64(time.Since(l.committedSealTime))
@@ -186,6 +188,20 @@ func (l *leader) observeLocked() catalog.Observations {
 		}
 	}
 	return observations
+}
+
+// encodeLoadsLocked returns the loads of the nodes that send heartbeats. The responses of half an interval share them.
+func (l *leader) encodeLoadsLocked() []byte {
+	if time.Since(l.loadsEncodedAt) >= heartbeatInterval/2 {
+		loads := map[model.NodeID]admission.Load{}
+		for id, last := range l.heartbeats {
+			if time.Since(last.receivedAt) < livenessTimeout {
+				loads[id] = last.load
+			}
+		}
+		l.encodedLoads, l.loadsEncodedAt = admission.EncodeLoads(loads), time.Now()
+	}
+	return l.encodedLoads
 }
 
 func (l *leader) getHeartbeat(id model.NodeID) receivedHeartbeat {

@@ -32,8 +32,9 @@ type leaseGrant struct {
 	ClusterTime  int64                `cbor:"3,keyasint"`
 	Observations catalog.Observations `cbor:"4,keyasint"`
 	// CanBeDeposed means that the leader can have a successor, which lacks the reports of the heartbeat.
-	CanBeDeposed bool `cbor:"5,keyasint,omitempty"`
-	IsDegraded   bool `cbor:"6,keyasint,omitempty"`
+	CanBeDeposed bool   `cbor:"5,keyasint,omitempty"`
+	IsDegraded   bool   `cbor:"6,keyasint,omitempty"`
+	Loads        []byte `cbor:"7,keyasint,omitempty"` // See admission.EncodeLoads.
 }
 
 type readLease struct {

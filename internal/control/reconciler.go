@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
@@ -121,7 +120,7 @@ func (r *reconciler) reconcileShard(
 }
 
 func (r *reconciler) isSaturated() bool {
-	return r.client.options.ReportLoad != nil && r.client.options.ReportLoad().Write >= admission.MinSaturatedLoad
+	return r.client.options.Admission.GetLoad().IsBehind()
 }
 
 // chooseUrgentSuccessor returns desiredLeader if that is caught up, else another candidate that is, or zero.

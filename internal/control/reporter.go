@@ -37,9 +37,7 @@ func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTim
 	if c.options.ReportLatencies != nil && c.state.GetClusterVersion() >= model.Version050 {
 		message.Latencies, message.Unreachable = c.options.ReportLatencies(), c.links.listUnreachableNodes()
 	}
-	if c.options.ReportLoad != nil && c.state.GetClusterVersion() >= model.Version050 {
-		message.Load = c.options.ReportLoad()
-	}
+	message.Load = c.options.Admission.GetLoad()
 	if c.options.IsCatchingUp != nil && c.state.GetClusterVersion() >= model.Version050 {
 		message.IsCatchingUp = c.options.IsCatchingUp()
 	}
@@ -94,6 +92,7 @@ func (c *reporter) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 	}
 	c.refusals.removeKeysBefore(now.Add(-livenessTimeout)) // A leader can fail before it seals them.
 	c.observations.Store(&grant.Observations)
+	c.options.Admission.SetPeerLoads(grant.Loads)
 	c.renewLease(grant, now)
 	if grant.ClusterTime != 0 {
 		c.clock.SetTime(grant.ClusterTime)

@@ -24,6 +24,7 @@ func (n *node) measureLatencies(ctx context.Context) {
 	isDegraded := func() bool { return n.control.CheckDegradation() != nil }
 	var probes sync.WaitGroup
 	defer probes.Wait()
+	probes.Go(func() { n.loadMonitor.Run(ctx, n.measureMemtables) })
 	probes.Go(func() {
 		for admission.Sleep(ctx, pingInterval) == nil {
 			if n.latencies.NeedsMorePolls() {
@@ -43,6 +44,17 @@ func (n *node) measureLatencies(ctx context.Context) {
 	} else {
 		n.latencies.Run(ctx, isDegraded)
 	}
+}
+
+func (n *node) recordSync(sizeBytes int, latency time.Duration) {
+	n.latencies.RecordSync(sizeBytes, latency)
+	n.loadMonitor.RecordSync(latency)
+}
+
+// measureMemtables returns the size of the unflushed batches, relative to their limit.
+func (n *node) measureMemtables() float64 {
+	backlog := n.shards.GetBacklog()
+	return float64(backlog.TotalBytes-backlog.FlushedBytes) / float64(max(backlog.LimitBytes, 1))
 }
 
 func (n *node) pingRandomPeer(ctx context.Context) {

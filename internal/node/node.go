@@ -31,14 +31,15 @@ const (
 
 // node is the components of one identity, from start to shutdown.
 type node struct {
-	options   Options
-	directory *dataDirectory
-	registry  *prometheus.Registry
-	admission *admission.Controller
-	listeners listeners
-	transport *rpc.Transport
-	control   *control.Client
-	host      *consensus.Host
+	options     Options
+	directory   *dataDirectory
+	registry    *prometheus.Registry
+	admission   *admission.Controller
+	loadMonitor *admission.LoadMonitor
+	listeners   listeners
+	transport   *rpc.Transport
+	control     *control.Client
+	host        *consensus.Host
 	services
 
 	credentials  credentials
@@ -55,6 +56,7 @@ func serve(ctx context.Context, options Options, directory *dataDirectory) error
 	n.admission = admission.NewController(admission.Options{
 		MemoryBytes: n.getMemoryShare(poolPercent), Registerer: n.registry,
 	})
+	n.loadMonitor = admission.NewLoadMonitor(n.admission, options.Logger, n.registry)
 	defer n.listeners.close()
 	if err := n.listeners.open(options); err != nil {
 		return err
@@ -225,7 +227,7 @@ func (n *node) createControl() error {
 		ReportDisk:      func() catalog.DiskUsage { return n.store.GetDiskUsage() },
 		ReportLatencies: n.latencies.GetReport,
 		IsCatchingUp:    func() bool { return n.rollups.IsCatchingUp() },
-		ReportLoad:      n.admission.GetLoad,
+		Admission:       n.admission,
 		CompletePlan: func(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
 			return n.lookups.CompletePlan(ctx, plan, selector)
 		},
@@ -254,7 +256,7 @@ func (n *node) openHost() error {
 		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
 		IsNodeRetired: n.control.IsNodeRetired, IsNodeFenced: n.control.IsNodeFenced,
 		ListZoneNodes: n.control.ListZonePeers,
-		OnSpareChange: n.store.SetSpareLogBytes, OnSync: n.latencies.RecordSync, OnPoll: n.latencies.RecordRoundTrip,
+		OnSpareChange: n.store.SetSpareLogBytes, OnSync: n.recordSync, OnPoll: n.latencies.RecordRoundTrip,
 		GetRecentStall: n.latencies.GetRecentStall,
 	}
 	n.configureOutsideStamps(&options)

@@ -200,7 +200,6 @@ func (n *node) createStorage() (err error) {
 		MergeDelay:      tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
 		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond), RefillDelay: tiers.RefillDelay,
 		FlushResends:              func(ctx context.Context) error { return n.shards.FlushResends(ctx) },
-		GetRollupLag:              func() time.Duration { return n.rollups.GetFollowLag() },
 		ObjectScrubBytesPerSecond: int64(tiers.ObjectScrubBytesPerSecond),
 	})
 	n.archive = archive.New(archive.Options{

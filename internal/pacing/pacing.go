@@ -1,4 +1,4 @@
-// Package pacing derives the ingest rates that merges and rollups sustain, and the urgency of merges.
+// Package pacing derives the ingest rates that merges sustain. It is the last limit on their backlog.
 // docs/overload.md describes the policy, and journal/gradual-backpressure.md the alternatives.
 //
 // Invariants:
@@ -18,16 +18,13 @@ import (
 
 const (
 	// A wait is measured in multiples of the normal one. Above freeWait, ingest is limited to a multiple of the rate of
-	// the stage that is behind. That multiple is 1 at targetWait, and at least minRateFactor.
+	// merges. That multiple is 1 at targetWait, and at least minRateFactor.
 	freeWait, targetWait = 2, 5
 	minRateFactor        = 0.5
-	// Limits.MergeUrgency rises from 0 to 1 between these waits, so that merges speed up before ingest slows down.
-	minUrgentWait, maxUrgentWait = 1.5, 2.5
 	// A merge is measured only at its commit, so merges are assumed to sustain at least this fraction of the flushes.
 	minMergedFraction = 0.25
 
 	minNormalMergeWait = 10 * time.Second
-	normalRollupLag    = 2 * time.Second
 	// flushAveragingTime is the time constant of each tenantRate.
 	flushAveragingTime = 30 * time.Second
 	// smallTenantDivisor is the quarter of the package's second invariant.
@@ -37,7 +34,6 @@ const (
 // Limits is the result of Estimator.Update. It is sent between nodes, and immutable.
 type Limits struct {
 	RowsPerSecond map[string]int64 `cbor:",omitempty"` // By tenant, for the whole cluster.
-	MergeUrgency  float64          `cbor:",omitempty"` // From 0 to 1.
 }
 
 // Sample is the state of the cluster at one time. Rates are in model.Segment.RawBytes.
@@ -48,8 +44,10 @@ type Sample struct {
 	UnmergedParts []*catalog.Part
 	// ToleratedBytes is the stored size of UnmergedParts that causes no limit.
 	ToleratedBytes    int64
-	RollupLag         time.Duration
 	MinBytesPerSecond float64 // Of all tenants together.
+	// IsDeferring means that merges wait for ingest. Up to MaxDeferral of that time causes no limit, also afterwards.
+	IsDeferring bool
+	MaxDeferral time.Duration
 }
 
 // tenantRate is a moving average of the flushes of one tenant.
@@ -62,7 +60,8 @@ type Estimator struct {
 	lastPart            model.PartID
 	flushRates          map[string]tenantRate
 	mergeBytesPerSecond float64
-	mergedBytes         float64 // Since the last sample.
+	mergedBytes         float64       // Since the last sample.
+	deferredTime        time.Duration // The part of the oldest unmerged part's age for which merges were deferred.
 }
 
 // ObserveMerge records that a task has merged a fraction of the flushed parts inputs.
@@ -73,13 +72,19 @@ func (e *Estimator) ObserveMerge(inputs []*catalog.Part, fraction float64) {
 // Update records sample and returns the limits for it.
 func (e *Estimator) Update(sample Sample) Limits {
 	normalSeconds := max(sample.MergeDelay, minNormalMergeWait).Seconds()
-	unmergedBytes, waitSeconds := sumRawBytes(sample.UnmergedParts), sample.measureMergeWait().Seconds()
+	unmergedBytes, wait := sumRawBytes(sample.UnmergedParts), sample.measureMergeWait()
 	if !e.hasSample { // By Little's law, this is the rate of merges if the backlog has been constant.
 		*e = Estimator{
 			hasSample: true, leaseTime: sample.LeaseTime, flushRates: map[string]tenantRate{},
-			mergeBytesPerSecond: unmergedBytes / max(waitSeconds, normalSeconds),
+			mergeBytesPerSecond: unmergedBytes / max(wait.Seconds(), normalSeconds),
+			deferredTime:        wait, // The previous planner can have deferred them.
 		}
 	}
+	if sample.IsDeferring {
+		e.deferredTime = wait
+	}
+	e.deferredTime = min(e.deferredTime, wait, sample.MaxDeferral)
+	waitSeconds := (wait - e.deferredTime).Seconds()
 	elapsedSeconds, averagingSeconds := (sample.LeaseTime - e.leaseTime).Seconds(), freeWait*normalSeconds
 	e.mergeBytesPerSecond *= math.Exp(-elapsedSeconds / averagingSeconds)
 	e.mergeBytesPerSecond += e.mergedBytes / averagingSeconds
@@ -94,12 +99,7 @@ func (e *Estimator) Update(sample Sample) Limits {
 	mergeRate := max(e.mergeBytesPerSecond, minMergedFraction*flushRate, sample.MinBytesPerSecond)
 	drainSeconds := unmergedBytes * sample.measureExcessFraction() / mergeRate
 	limit := mergeRate * computeRateFactor(min(waitSeconds, drainSeconds)/normalSeconds)
-	rollupWait := sample.RollupLag.Seconds() / normalRollupLag.Seconds()
-	limit = min(limit, max(flushRate, sample.MinBytesPerSecond)*computeRateFactor(rollupWait))
-	return Limits{
-		RowsPerSecond: e.divideRate(max(limit, sample.MinBytesPerSecond)),
-		MergeUrgency:  min(max(waitSeconds/normalSeconds-minUrgentWait, 0)/(maxUrgentWait-minUrgentWait), 1),
-	}
+	return Limits{RowsPerSecond: e.divideRate(max(limit, sample.MinBytesPerSecond))}
 }
 
 // measureMergeWait returns the age of the oldest part, or zero.

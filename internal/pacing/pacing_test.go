@@ -88,32 +88,25 @@ func TestOneStalledJobRefusesNothing(t *testing.T) {
 			s.mergeParts(60*(second/600), 1e9) // The job of the tenth minute never ends.
 		}
 	}
-	if s.limits.MergeUrgency != 1 {
-		t.Errorf("merge_urgency=%v, expected 1", s.limits.MergeUrgency)
-	}
 }
 
-func TestIngestSettlesAtTheRateOfRollups(t *testing.T) {
-	const rollupRate = 1000
-	s := newSimulation()
-	var pendingRows []int64 // By second.
-	for second := range 900 {
-		offeredRate := int64(rollupRate / 2)
-		if second >= 120 {
-			offeredRate = 3 * rollupRate
-		}
-		rowCount := s.advanceSecond(map[string]int64{"a": offeredRate})["a"]
-		s.mergeParts(0, 1e9)
-		pendingRows = append(pendingRows, rowCount)
-		for budget := int64(rollupRate); budget > 0 && len(pendingRows) > 0; {
-			step := min(budget, pendingRows[0])
-			if budget, pendingRows[0] = budget-step, pendingRows[0]-step; pendingRows[0] == 0 {
-				pendingRows = pendingRows[1:]
+func TestDeferredMergesLimitIngestOnlyBeyondTheirBound(t *testing.T) {
+	for deferredSeconds, expectsLimit := range map[int]bool{570: false, 1200: true} {
+		s, hasLimit := newSimulation(), false
+		s.sample.MaxDeferral = 10 * time.Minute
+		for second := range 3600 {
+			s.sample.IsDeferring = second >= 300 && second < 300+deferredSeconds
+			hasLimit = s.advanceSecond(map[string]int64{"a": 1000})["a"] < 1000 || hasLimit
+			if second%30 == 0 && !s.sample.IsDeferring {
+				s.mergeParts(0, 1300*30)
+			}
+			if second == 1000 {
+				s.estimator = Estimator{} // Another node becomes the planner.
 			}
 		}
-		s.sample.RollupLag = time.Duration(len(pendingRows)) * time.Second
-		if s.sample.RollupLag > 30*time.Second || rowCount < rollupRate/3 {
-			t.Fatalf("second=%d has lag=%s and admits row_count=%d", second, s.sample.RollupLag, rowCount)
+		if backlogCount := len(s.sample.UnmergedParts); hasLimit != expectsLimit || backlogCount > 30 {
+			t.Errorf("deferred_seconds=%d: has_limit=%t and unmerged_count=%d, expected %t and at most 30",
+				deferredSeconds, hasLimit, backlogCount, expectsLimit)
 		}
 	}
 }

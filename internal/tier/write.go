@@ -125,7 +125,7 @@ func (s *Store) putFilesWithoutObject(
 
 // putFiles replaces each node that fails by another one. It returns request.kept and the new files, or abandons both.
 func (s *Store) putFiles(ctx context.Context, file part.File, request placer.Request) ([]catalog.Location, error) {
-	placement := placer.New(s.Catalog.State().ListNodes())
+	placement := placer.New(ctx, s.Catalog.State().ListNodes())
 	request.SizeBytes, request.Preferred = int64(len(file.Data)), []model.NodeID{s.NodeID}
 	request.FailureCounts = s.listAvoidedNodes()
 	var failures error

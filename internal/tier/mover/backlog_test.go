@@ -33,49 +33,25 @@ func TestMergeBacklogLimitsItsLargeTenantsUntilItEnds(t *testing.T) {
 	c.waitUntil("the large tenant has no limit", func() bool { return c.nodes[1].GetSustainedRowRate("a") == 0 })
 }
 
-func TestOnlyAMajorityOfSlowRollupsLimitsIngest(t *testing.T) {
-	c := newTestCluster(t, Options{MergeDelay: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	for _, node := range c.nodes {
-		node.stopMover()
-	}
-	c.flush(0, c.buildBlock("a", 0, 1000))
-	for index, node := range c.nodes {
-		node.options.GetRollupLag = func() time.Duration { return 10 * time.Second }
-		c.advanceTime(11 * time.Second)
-		requireSuccess(t, node.fetchLimits(t.Context()))
-		c.runPlannerPass()
-		requireSuccess(t, node.fetchLimits(t.Context()))
-		if rate := node.GetSustainedRowRate("a"); (rate > 0) != (index > 0) {
-			t.Errorf("rows_per_second=%d with slow_node_count=%d of 3", rate, index+1)
-		}
-	}
-}
-
-func TestBlockedRollupsReportNoGrowingLag(t *testing.T) {
-	var progress rollupProgress
-	for lag := time.Second; lag < time.Minute; lag += time.Second {
-		progress.observeLag(time.Hour+lag, lag)
-	}
-	if progress.lag != time.Second {
-		t.Errorf("lag=%s, expected the 1s of the last advance", progress.lag)
-	}
-}
-
 func TestUnreachablePartsAreNoBacklog(t *testing.T) {
 	c := newTestCluster(t, Options{TargetPartBytes: 1 << 10, MergeDelay: time.Hour},
 		repeatNode(2, nodeConfig{roles: hotAndWarm})...)
 	entry := &catalog.Part{
-		SizeBytes: 1 << 20, Segments: []model.Segment{{Tenant: "a"}}, Locations: []catalog.Location{{Node: 3}},
+		ID: 1, SizeBytes: 1 << 20, Locations: []catalog.Location{{Node: 3}},
+		Segments: []model.Segment{{Tenant: "a", RowCount: 1 << 20, RawBytes: 1 << 30}},
 	}
 	c.advanceTime(day)
 	planner := c.nodes[0].planner
 	planner.mutex.Lock()
 	defer planner.mutex.Unlock()
 	current := planner.newPassLocked(t.Context(), planner.Catalog.State().ListParts((*catalog.Part).IsLive))
-	unreachableUrgency := current.computeLimits([]*catalog.Part{entry}).MergeUrgency
-	entry.Locations[0].Node = 2
-	if urgency := current.computeLimits([]*catalog.Part{entry}).MergeUrgency; unreachableUrgency > 0 || urgency != 1 {
-		t.Errorf("urgency=%v without a copy and %v with one, expected 0 and 1", unreachableUrgency, urgency)
+	recentEntry := *entry
+	recentEntry.ID, recentEntry.CreatedAt, recentEntry.Locations = 2, current.leaseTime, []catalog.Location{{Node: 2}}
+	unreachableRate := current.computeLimits([]*catalog.Part{entry, &recentEntry}).RowsPerSecond["a"]
+	entry.Locations[0].Node, entry.Segments = 2, []model.Segment{{Tenant: "a", RawBytes: 1 << 50}}
+	rate := current.computeLimits([]*catalog.Part{entry, &recentEntry}).RowsPerSecond["a"]
+	if unreachableRate > 0 || rate == 0 {
+		t.Errorf("rows_per_second=%d without a copy and %d with one, expected a limit only with one", unreachableRate, rate)
 	}
 }
 
@@ -90,7 +66,7 @@ func TestMergeWithManyColdOutputsCommitsWithoutWaitingForThem(t *testing.T) {
 	}
 	planner := c.nodes[0].planner
 	requireSuccess(t, planner.rewriteParts(t.Context(), jobClass{reason: reasonFlushed}, c.listLiveParts(),
-		planner.getAgePolicy()))
+		planner.getAgePolicy(), time.Time{}))
 	if tiers := c.state.ComputeStatistics().Tiers; tiers[model.Warm].Files != 20 {
 		t.Errorf("tiers=%+v, expected that all outputs are warm", tiers)
 	}

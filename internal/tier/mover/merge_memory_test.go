@@ -73,7 +73,7 @@ func TestSmallPartsThatCannotBeCombinedAreNotMergedAgain(t *testing.T) {
 	for _, cause := range []reason{reasonFlushed, reasonSmall} {
 		planner := c.nodes[0].planner
 		requireSuccess(t, planner.rewriteParts(t.Context(), jobClass{reason: cause}, c.listLiveParts(),
-			planner.getAgePolicy()))
+			planner.getAgePolicy(), time.Time{}))
 	}
 	parts := c.listLiveParts()
 	for _, entry := range parts {

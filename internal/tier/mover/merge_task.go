@@ -46,6 +46,8 @@ type mergeTask struct {
 	ExpiredTenants []string `cbor:",omitempty"`
 	// DefersUploads commits hot and warm outputs without their objects, so that a slow bucket cannot sustain a backlog.
 	DefersUploads bool `cbor:",omitempty"`
+	// MaxPause is the time from its receipt during which the task pauses while its node is behind.
+	MaxPause time.Duration `cbor:",omitempty"`
 
 	omittedRows map[int][]bool // See part.MergeInput. It is set only in a local task with one input.
 }
@@ -112,6 +114,7 @@ func isColdMerge(inputs []*catalog.Part) bool {
 
 // runMergeTask frees its merge slot before it waits for its last outputs to be stored.
 func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []catalog.Part, err error) {
+	ctx = admission.WithPauses(ctx, task.MaxPause)
 	slots := m.mergeSlots
 	if isColdMerge(task.Inputs) {
 		slots = m.coldMergeSlots

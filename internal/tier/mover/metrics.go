@@ -11,6 +11,8 @@ type metrics struct {
 	movedBytes        *prometheus.CounterVec
 	backlogBytes      *prometheus.GaugeVec
 	failedJobs        *prometheus.CounterVec
+	reassignedTasks   prometheus.Counter
+	isDeferring       prometheus.Gauge
 	damagedCopies     prometheus.Counter
 	restoredCopies    prometheus.Counter
 	restoredObjects   prometheus.Counter
@@ -39,6 +41,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help: "Size of the parts that await or undergo a job. Only the planner node reports it.",
 		}, []string{"reason"}),
 		failedJobs: newCounters("failed_jobs_total", "Jobs that failed and will be planned again.", "reason"),
+		reassignedTasks: newCounters("reassigned_tasks_total",
+			"Merge tasks taken from a node that was behind.").WithLabelValues(),
+		isDeferring: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "deferring", Help: "Whether so many nodes are behind that merges and moves wait for ingest.",
+		}),
 		damagedCopies: newCounters("damaged_copies_total",
 			"Copies found missing, unreadable or corrupt.").WithLabelValues(),
 		damagedObjects: newCounters("damaged_objects_total",

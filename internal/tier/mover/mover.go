@@ -60,8 +60,6 @@ type Options struct {
 	IsObjectRetained func(model.CopyID) bool
 	// FlushResends returns once each batch whose search for stored rows began before the call has failed or is in a part.
 	FlushResends func(context.Context) error
-	// GetRollupLag, if set, returns how far this node's rollups are behind the newest epoch.
-	GetRollupLag func() time.Duration
 	// GetTime returns the wall time for tier ages. Default time.Now.
 	GetTime func() time.Time
 }
@@ -77,6 +75,7 @@ type Mover struct {
 	options        Options
 	hasBucket      bool
 	planner        *planner
+	deferrals      deferralTracker
 	objectScrubber *objectScrubber
 	coldHorizon    *coldHorizon
 	// pacingTaskBytes is getTaskBytes without limitToBudget, so that a small budget does not slow ingest sooner.
@@ -94,8 +93,6 @@ type Mover struct {
 	lastBackupLeaseTime atomic.Int64
 
 	omittedParts atomic.Pointer[[]*catalog.Part] // The planner's last result of tier.Store.ListOmittedParts, or nil.
-
-	rollupProgress rollupProgress // Only fetchLimits uses it.
 
 	// firstUnknownCopies has, for each member that is down, an ID from which it knows no copy. Only
 	// deleteGarbageObjects uses it.
@@ -143,10 +140,11 @@ func New(store *tier.Store, options Options) *Mover {
 		mergeSlots:     semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 		coldMergeSlots: semaphore.NewWeighted(int64(options.RewriteConcurrency)),
 	}
+	mover.deferrals.maxDuration = min(maxDeferralMergeDelays*options.MergeDelay, maxDeferral)
 	mover.pacingTaskBytes = mover.getTaskBytes()
 	mover.options.TargetPartBytes = limitToBudget(options.TargetPartBytes, options.MemoryBytes)
 	mover.planner, mover.objectScrubber = newPlanner(mover), &objectScrubber{Mover: mover}
-	rpc.Register(store.Transport, pacingMethod, mover.planner.exchangeLimits)
+	rpc.Register(store.Transport, pacingMethod, mover.planner.getLimits)
 	rpc.Register(store.Transport, mergeMethod, func(ctx context.Context, task mergeTask) ([]catalog.Part, error) {
 		defer store.TrackRewrite(task.Inputs...)()
 		return mover.runMergeTask(ctx, task)

@@ -220,6 +220,9 @@ func (s *objectScrubber) scrubEntry(ctx context.Context, entry *catalog.Part) er
 
 // checkDueObject calls scrubObject if object is in the sample, or if a lookup does not find it with its size.
 func (s *objectScrubber) checkDueObject(ctx context.Context, object scrubbedObject) error {
+	if err := s.waitWhileBehind(ctx); err != nil {
+		return err
+	}
 	if rand.Float64() >= s.sampledFraction {
 		exists, err := s.bucket.Client.HasObject(ctx, bucket.GetObjectKey(object.Copy), object.SizeBytes)
 		if err == nil && exists {

@@ -44,7 +44,6 @@ func (p *pass) planMoves() {
 			p.placement.UsedBytes[location.Node] += entry.SizeBytes
 		}
 	}
-	p.defersAgeMoves = p.shouldDeferAgeMoves()
 	for _, entry := range diskParts {
 		p.planRequiredMove(entry)
 	}
@@ -172,7 +171,7 @@ func (p *pass) planRequiredMove(entry *catalog.Part) {
 		return
 	}
 	p.backlogBytes[cause] += entry.SizeBytes
-	if !p.isAvailable(partKey{entry.ID, true}) || p.isBudgetExhausted(cause) || cause == reasonAge && p.defersAgeMoves {
+	if !p.isAvailable(partKey{entry.ID, true}) || p.isBudgetExhausted(cause) || p.isMoveDeferred(cause, entry, 0) {
 		return
 	}
 	if plannedMove := p.chooseRequiredMove(cause, entry, tier, files.listRetained()); plannedMove != nil {
@@ -298,7 +297,8 @@ func (p *pass) startMove(cause reason, plannedMove *move) bool {
 		return false
 	}
 	executor := p.chooseExecutor(plannedMove)
-	if executor == nil || (plannedMove.removesCopies() && slices.ContainsFunc(plannedMove.Kept, p.isFileDown)) {
+	if executor == nil || p.isMoveDeferred(cause, entry, executor.ID) ||
+		(plannedMove.removesCopies() && slices.ContainsFunc(plannedMove.Kept, p.isFileDown)) {
 		return false
 	}
 	if budget := p.getBudget(cause); budget != nil {

@@ -86,6 +86,7 @@ func (p *pass) awaitsFirstMerge(entry *catalog.Part) bool {
 func (p *pass) planMerges() {
 	flushedParts := p.selectLiveParts(p.awaitsFirstMerge)
 	p.backlogBytes[reasonFlushed] = sumSizes(flushedParts)
+	p.maxFlushAge = p.computeMaxFlushAge(flushedParts)
 	p.plannedLimits.Store(new(p.computeLimits(flushedParts)))
 	point, partsBySide := p.Catalog.State().GetRestorePoint(), map[bool][]*catalog.Part{}
 	for _, entry := range p.selectRewritable(flushedParts) {
@@ -278,9 +279,14 @@ func (p *pass) mergeSmallParts(inputs []*catalog.Part) {
 	}
 }
 
+// startRewrite starts no merge that can wait while the cluster catches up.
 func (p *pass) startRewrite(class jobClass, inputs []*catalog.Part) {
-	owner, policy := p.planner, p.policy
+	allowedDelay := p.computeAllowedDelay(class, inputs)
+	if allowedDelay > 0 && p.isCatchingUp() {
+		return
+	}
+	owner, policy, pauseDeadline := p.planner, p.policy, p.startTime.Add(min(allowedDelay, maxJobPause))
 	p.startJob(&job{jobClass: class, inputs: inputs}, func(ctx context.Context) error {
-		return owner.rewriteParts(ctx, class, inputs, policy)
+		return owner.rewriteParts(ctx, class, inputs, policy, pauseDeadline)
 	})
 }

@@ -17,14 +17,14 @@ const (
 	// Each failure leaves garbage in the catalog until the bucket works again.
 	maxUploadFailures = 8
 	uploadProbePolls  = 10
-	// An older part, or any in a busy cluster, gets its third file within Options.RebalanceBytesPerSecond.
+	// An older part, or any while the cluster catches up, gets its third file within Options.RebalanceBytesPerSecond.
 	maxUrgentThirdFileAge = time.Hour
 )
 
 // planThirdFiles gives the parts without an object a third file, from the newest. It leaves a part to its upload while
 // uploads succeed, or else an upgrade would copy all parts.
 func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
-	unplacedCount, isBusy, isSpare := 0, p.isClusterBusy(), p.thirdFilePolicy == bucket.SpareThirdFile
+	unplacedCount, isBusy, isSpare := 0, p.isCatchingUp(), p.thirdFilePolicy == bucket.SpareThirdFile
 	canUpload := p.bucket.IsWriteThrough() && p.uploadFailure.count == 0
 	for _, entry := range slices.Backward(diskParts) {
 		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && canUpload) {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -96,8 +98,8 @@ type planner struct {
 	wakeups       chan struct{}
 	jobGroup      sync.WaitGroup
 	plannedLimits atomic.Pointer[pacing.Limits] // The last result of computeLimits.
-	lagReports    sync.Map                      // By NodeID, the last lagReport.
 	splitMutex    sync.Mutex                    // See splitInTurn.
+	workerTurn    *semaphore.Weighted           // Orders the tasks that wait for a worker.
 
 	mutex        sync.Mutex
 	running      map[partKey]*job
@@ -120,6 +122,7 @@ type planner struct {
 func newPlanner(mover *Mover) *planner {
 	return &planner{
 		Mover:        mover,
+		workerTurn:   semaphore.NewWeighted(1),
 		downSince:    map[model.NodeID]time.Duration{},
 		wakeups:      make(chan struct{}, 1),
 		running:      map[partKey]*job{},
@@ -149,6 +152,7 @@ func (p *planner) run(ctx context.Context) {
 	for {
 		start := time.Now()
 		p.recordDownNodes()
+		p.observeLoads(ctx)
 		if !p.isPlanner() {
 			p.metrics.backlogBytes.Reset()
 			p.resetLimits()
@@ -192,8 +196,8 @@ type pass struct {
 	leaseTime       time.Duration
 	startTime       time.Time
 	backlogBytes    map[reason]int64
-	defersAgeMoves  bool // See shouldDeferAgeMoves.
-	isBucketMissing bool // See Mover.IsBucketMissing.
+	maxFlushAge     time.Duration // See computeMaxFlushAge.
+	isBucketMissing bool          // See Mover.IsBucketMissing.
 	thirdFilePolicy bucket.ThirdFilePolicy
 }
 
@@ -203,7 +207,7 @@ func (p *planner) newPassLocked(ctx context.Context, parts []*catalog.Part) *pas
 	state := p.Catalog.State()
 	maps.DeleteFunc(p.failures, func(key partKey, _ failure) bool { return state.GetPart(key.id) == nil })
 	return &pass{
-		planner: p, ctx: ctx, parts: parts, placement: placer.New(state.ListNodes()),
+		planner: p, ctx: ctx, parts: parts, placement: placer.New(ctx, state.ListNodes()),
 		policy: p.getAgePolicy(), isBucketMissing: p.IsBucketMissing(), thirdFilePolicy: p.bucket.GetThirdFilePolicy(),
 		leaseTime: state.GetLeaseTime(), startTime: time.Now(), backlogBytes: map[reason]int64{},
 	}
@@ -259,7 +263,8 @@ func (p *pass) findReadableNode(entry *catalog.Part) (best *catalog.Node) {
 	for _, location := range entry.Locations {
 		node := p.placement.NodesByID[location.Node]
 		if node != nil && node.Up && (best == nil || failureCounts[node.ID] < failureCounts[best.ID] ||
-			failureCounts[node.ID] == failureCounts[best.ID] && best.IsDegraded()) {
+			failureCounts[node.ID] == failureCounts[best.ID] &&
+				(best.IsDegraded() || !node.IsDegraded() && p.placement.IsBehind(best.ID))) {
 			best = node
 		}
 	}

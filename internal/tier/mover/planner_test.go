@@ -128,7 +128,7 @@ func TestAwaitedPartStartsNoMergeWithOnlyNewerParts(t *testing.T) {
 	for range 3 {
 		inputs := []*catalog.Part{c.flush(0, c.buildBlock("a", day, 10))}
 		requireSuccess(t, planner.rewriteParts(t.Context(), jobClass{reason: reasonFlushed}, inputs,
-			planner.getAgePolicy()))
+			planner.getAgePolicy(), time.Time{}))
 	}
 	parts := c.listLiveParts()
 	c.advanceTime(3 * time.Hour) // The window is idle, so its merge is due without the compaction too.
@@ -183,7 +183,7 @@ func BenchmarkPlanMoves(b *testing.B) {
 			Disk: catalog.DiskUsage{CapacityBytes: 10 << 40},
 		})
 	}
-	current.placement, current.leaseTime = placer.New(nodes), day
+	current.placement, current.leaseTime = placer.New(b.Context(), nodes), day
 	endTime := testStartTime.Add(-day).UnixNano()
 	for index := range partCount {
 		current.parts = append(current.parts, &catalog.Part{

@@ -63,7 +63,7 @@ func TestMergeBacklogGivesAnOverdueRestorePointNoPartWithoutAnObject(t *testing.
 	c.advanceTime(catalog.FlushUploadDelay)
 	owner := c.nodes[0].planner
 	requireSuccess(t, owner.rewriteParts(t.Context(), jobClass{reason: reasonFlushed, isOverdue: true},
-		c.state.ListBackup().Parts, owner.getAgePolicy()))
+		c.state.ListBackup().Parts, owner.getAgePolicy(), time.Time{}))
 	if listing := c.state.ListBackup(); !listing.IsComplete() {
 		t.Errorf("pending_part_count=%d, expected 0", listing.PendingPartCount)
 	}

@@ -1,22 +1,24 @@
 package mover
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/tier/member"
 )
 
 const maxParallelismSplit = 8
 
 // rewriteParts runs the merge tasks of inputs on several nodes, and commits all their outputs with one command.
-func (p *planner) rewriteParts(ctx context.Context, class jobClass, inputs []*catalog.Part, policy agePolicy) error {
+// Until pauseDeadline, no node that is behind works on them.
+func (p *planner) rewriteParts(
+	ctx context.Context, class jobClass, inputs []*catalog.Part, policy agePolicy, pauseDeadline time.Time,
+) error {
 	// After an error, the merge itself shows whether the objects are readable.
 	parts, err := p.bucket.RemoveLostParts(ctx, inputs, catalog.ReservationLifetime)
 	if err == nil && len(parts) < len(inputs) {
@@ -42,7 +44,7 @@ func (p *planner) rewriteParts(ctx context.Context, class jobClass, inputs []*ca
 	for index, task := range tasks {
 		task.Horizon, task.CommitEpochs, task.DefersUploads = plan.Horizon, plan.CommitEpochs, defersUploads
 		group.Go(func() (err error) {
-			taskOutputs[index], err = p.dispatchTask(ctx, task, sumSizes(inputs)/int64(len(tasks)))
+			taskOutputs[index], err = p.dispatchTask(ctx, task, sumSizes(inputs)/int64(len(tasks)), pauseDeadline)
 			if err == nil && class.reason == reasonFlushed {
 				p.mutex.Lock()
 				defer p.mutex.Unlock()
@@ -78,7 +80,7 @@ func (p *planner) rewriteParts(ctx context.Context, class jobClass, inputs []*ca
 
 // expireTenants runs and commits a task with ExpiredTenants, and with rows of others.
 func (p *planner) expireTenants(ctx context.Context, task mergeTask) error {
-	outputs, err := p.dispatchTask(ctx, task, sumSizes(task.Inputs))
+	outputs, err := p.dispatchTask(ctx, task, sumSizes(task.Inputs), time.Time{})
 	if err == nil && len(outputs) == 0 { // The catalog would expire all tenants.
 		err = model.Errorf(model.CodeCorrupt, "the merge of parts=%v has no output", listPartIDs(task.Inputs))
 	}
@@ -158,72 +160,4 @@ func estimateKeyBytes(readers []*part.Reader) (weights map[rowKey]float64, total
 		}
 	}
 	return weights, totalWeight
-}
-
-// dispatchTask runs a task on the least busy node, and once more on another node if that fails.
-func (p *planner) dispatchTask(
-	ctx context.Context, task mergeTask, sizeBytes int64,
-) (outputs []catalog.Part, err error) {
-	err = model.Errorf(model.CodeUnavailable, "no hot or warm node is up")
-	var worker model.NodeID
-	for range 2 {
-		worker = p.assignWorker(worker, sizeBytes)
-		if worker == 0 {
-			break
-		}
-		outputs, err = member.Invoke[mergeTask, []catalog.Part](ctx, p.Node, worker, mergeMethod, task)
-		p.releaseWorker(worker, sizeBytes)
-		if err == nil || ctx.Err() != nil {
-			break
-		}
-	}
-	return outputs, err
-}
-
-// workerLoad is the size of the merge tasks of one node.
-type workerLoad struct {
-	runningBytes, totalBytes int64
-}
-
-// assignWorker returns the node with the least running work, and among those the one that has had the least, or 0.
-func (p *planner) assignWorker(excludedNode model.NodeID, sizeBytes int64) model.NodeID {
-	nodes := slices.DeleteFunc(p.Catalog.State().ListNodes(), func(node *catalog.Node) bool {
-		return !node.IsEligible(catalog.RoleHot|catalog.RoleWarm) || node.IsDegraded() || node.ID == excludedNode
-	})
-	if len(nodes) == 0 {
-		return 0
-	}
-	nodes = p.omitOverloadedNodes(nodes)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	worker := slices.MinFunc(nodes, func(left, right *catalog.Node) int {
-		leftLoad, rightLoad := p.workerLoads[left.ID], p.workerLoads[right.ID]
-		return cmp.Or(cmp.Compare(leftLoad.runningBytes, rightLoad.runningBytes),
-			cmp.Compare(leftLoad.totalBytes, rightLoad.totalBytes))
-	}).ID
-	load := p.workerLoads[worker]
-	p.workerLoads[worker] = workerLoad{
-		runningBytes: load.runningBytes + sizeBytes, totalBytes: load.totalBytes + sizeBytes,
-	}
-	return worker
-}
-
-// omitOverloadedNodes filters nodes in place. A job commits only after its slowest task.
-func (p *planner) omitOverloadedNodes(nodes []*catalog.Node) []*catalog.Node {
-	writeLoads := map[model.NodeID]float64{}
-	for _, node := range nodes {
-		if node.Roles&catalog.RoleHot != 0 {
-			writeLoads[node.ID] = p.getLagReport(node.ID).Load.Write
-		}
-	}
-	overloads := admission.ComputeOverloads(writeLoads)
-	return slices.DeleteFunc(nodes, func(node *catalog.Node) bool { return overloads[node.ID] >= 1 })
-}
-
-func (p *planner) releaseWorker(worker model.NodeID, sizeBytes int64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	load := p.workerLoads[worker]
-	load.runningBytes -= sizeBytes
-	p.workerLoads[worker] = load
 }

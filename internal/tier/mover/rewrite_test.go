@@ -160,7 +160,7 @@ func TestMergeTasksAreSpreadEvenly(t *testing.T) {
 	for range jobCount {
 		workers := map[model.NodeID]bool{}
 		for range tasksPerJob {
-			workers[planner.assignWorker(0, 100)] = true
+			workers[planner.assignWorker(t.Context(), 0, 100)] = true
 		}
 		for worker := range workers {
 			planner.releaseWorker(worker, 100)

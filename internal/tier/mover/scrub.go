@@ -31,6 +31,9 @@ func (m *Mover) verifyRemainingCopies(ctx context.Context) {
 		return cmp.Compare(left.location.Tier, right.location.Tier)
 	})
 	for _, local := range copies {
+		if !m.hasFoundDamage && m.waitWhileBehind(ctx) != nil {
+			return
+		}
 		if damage := m.scrubCopy(local); damage != nil {
 			if err := m.removeDamagedCopy(ctx, local, damage); err != nil && ctx.Err() == nil {
 				m.Logger.Warn("a damaged copy stays in the catalog until it is restored", "error", err)
@@ -64,6 +67,9 @@ func (m *Mover) scrubCopies(ctx context.Context) error {
 	bytesPerSecond := max(float64(m.options.ScrubBytesPerSecond),
 		float64(totalBytes)/m.options.MaxScrubDuration.Seconds())
 	for _, index := range rand.Perm(len(copies)) {
+		if err := m.waitWhileBehind(ctx); err != nil {
+			return err
+		}
 		duration := time.Duration(float64(copies[index].entry.SizeBytes) / bytesPerSecond * float64(time.Second))
 		deadline := time.Now().Add(duration)
 		_ = m.scrubCopy(copies[index])

@@ -83,7 +83,7 @@ func TestMergeWithoutTheTierAgesKeepsTheTier(t *testing.T) {
 	for _, entry := range c.listLiveParts() {
 		waittest.WaitForSuccess(t, waitTimeout, func() error {
 			return planner.planner.rewriteParts(t.Context(), jobClass{reason: reasonSmall}, []*catalog.Part{entry},
-				planner.getAgePolicy())
+				planner.getAgePolicy(), time.Time{})
 		})
 	}
 	c.advanceTime(0)

@@ -70,7 +70,7 @@ func TestMergeCommitsEachOutputWithItsObject(t *testing.T) {
 	flushedPart := c.flush(0, c.buildBlock("a", 0, 10), c.buildBlock("a", day, 10), c.buildBlock("b", 20*day, 10))
 	planner := c.nodes[0].planner
 	requireSuccess(t, planner.rewriteParts(t.Context(), jobClass{reason: reasonFlushed}, []*catalog.Part{flushedPart},
-		planner.getAgePolicy()))
+		planner.getAgePolicy(), time.Time{}))
 	parts := c.listLiveParts()
 	for _, entry := range parts {
 		if len(parts) != 3 || !hasFinalCopies(entry) || !c.isObjectIntact(entry) {
@@ -88,7 +88,7 @@ func TestMergeDoesNotWaitForASlowBucket(t *testing.T) {
 	c.simulator.SetFaults(objsim.Faults{BandwidthBytesPerSecond: 500, Latency: time.Second})
 	planner := c.nodes[0].planner
 	requireSuccess(t, planner.rewriteParts(t.Context(), jobClass{reason: reasonFlushed}, []*catalog.Part{flushedPart},
-		planner.getAgePolicy()))
+		planner.getAgePolicy(), time.Time{}))
 	if parts := c.listLiveParts(); len(parts) != 2 || slices.ContainsFunc(parts, (*catalog.Part).HasObject) {
 		t.Errorf("tiers=%+v, expected two parts without an object", c.state.ComputeStatistics().Tiers)
 	}

@@ -2,9 +2,11 @@
 package placer
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -38,6 +40,8 @@ type Placer struct {
 	Nodes     []*catalog.Node // The hot and warm nodes.
 	NodesByID map[model.NodeID]*catalog.Node
 	UsedBytes map[model.NodeID]int64
+
+	isBehind map[model.NodeID]bool
 }
 
 // Request describes a part that needs files in a tier.
@@ -60,10 +64,16 @@ type Request struct {
 	RequiresRole bool
 }
 
-// New starts from the usage that nodes have reported.
-func New(nodes []*catalog.Node) *Placer {
-	result := &Placer{NodesByID: map[model.NodeID]*catalog.Node{}, UsedBytes: map[model.NodeID]int64{}}
+// New starts from the usage and the admission.Load that nodes have reported.
+func New(ctx context.Context, nodes []*catalog.Node) *Placer {
+	result := &Placer{
+		NodesByID: map[model.NodeID]*catalog.Node{}, UsedBytes: map[model.NodeID]int64{},
+		isBehind: map[model.NodeID]bool{},
+	}
 	for _, node := range nodes {
+		if admission.GetPeerLoad(ctx, node.ID).IsBehind() {
+			result.isBehind[node.ID] = true
+		}
 		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 {
 			result.Nodes = append(result.Nodes, node)
 		}
@@ -71,6 +81,9 @@ func New(nodes []*catalog.Node) *Placer {
 	}
 	return result
 }
+
+// IsBehind returns admission.Load.IsBehind of a node, as of New.
+func (p *Placer) IsBehind(id model.NodeID) bool { return p.isBehind[id] }
 
 // GetRole returns the role of the nodes for a disk tier.
 func GetRole(tier model.Tier) catalog.Roles {
@@ -154,8 +167,9 @@ func (p *Placer) chooseSpareNode(request Request, others []catalog.Location) *ca
 	return p.ChooseNode(request, others)
 }
 
-// ChooseNode ranks by failures, by fitness, by staying below EvictionFraction, by not being degraded and by
-// preference. It breaks ties at random, in proportion to free space.
+// ChooseNode ranks by failures, by fitness, by staying below EvictionFraction, by not being degraded, by
+// preference and by not being behind: a preferred node needs no transfer. It breaks ties at random, in proportion to
+// free space.
 func (p *Placer) ChooseNode(request Request, others []catalog.Location) (best *catalog.Node) {
 	var bestRank int
 	var bestWeight float64
@@ -167,14 +181,17 @@ func (p *Placer) ChooseNode(request Request, others []catalog.Location) (best *c
 			(request.RequiresRole && node.Roles&GetRole(request.Tier) == 0) {
 			continue
 		}
-		rank := 8*p.ScoreNode(node, request.Tier, others) - 32*request.FailureCounts[node.ID]
+		rank := 16*p.ScoreNode(node, request.Tier, others) - 64*request.FailureCounts[node.ID]
 		if load <= EvictionFraction {
-			rank += 4
+			rank += 8
 		}
 		if !node.IsDegraded() {
-			rank += 2
+			rank += 4
 		}
 		if slices.Contains(request.Preferred, node.ID) {
+			rank += 2
+		}
+		if !p.isBehind[node.ID] {
 			rank++
 		}
 		weight := (1 - load) * float64(max(node.Disk.CapacityBytes, 1)) / rand.ExpFloat64()
