@@ -108,6 +108,13 @@ func (s *State) HasSpreadSender(tenant string) bool {
 	return exists
 }
 
+// HasSpreadSenders reports whether HasSpreadSender is true for any tenant.
+func (s *State) HasSpreadSenders() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.SpreadTenants) > 0
+}
+
 // HasHeldEpochs reports whether a new snapshot of some tenant has an earlier epoch than the newest.
 func (s *State) HasHeldEpochs() bool { return s.getScalars().hasHeldEpochs() }
 

@@ -39,6 +39,8 @@ type Options struct {
 	SavedClusterVersion model.ClusterVersion
 	// ReportShards returns the progress of the shards that this node leads. Optional.
 	ReportShards func() []ShardReport
+	// PrepareCuts processes the applied entries in ranges before a heartbeat reports them. See cutGate. Optional.
+	PrepareCuts func(ctx context.Context, ranges []model.LogRange)
 	// ListSpreadTenants returns the tenants that have an applied spread batch beyond the newest epoch. Optional.
 	ListSpreadTenants func() []string
 	// EncodeShardSnapshot returns the state of a shard that a recovery continues at index without a log.
@@ -100,7 +102,7 @@ func NewClient(options Options) *Client {
 		reporter:      &reporter{catalogAccess: access, fence: reportFence{requested: make(chan struct{}, 1)}},
 		recoverer:     newRecoverer(access),
 	}
-	client.links.access = access
+	client.links.access, client.gate.requested = access, make(chan struct{}, 1)
 	rpc.Register(options.Transport, methodReachesAll, func(context.Context, struct{}) (bool, error) {
 		return access.HasReadLease() && len(client.links.listUnreachableNodes()) == 0, nil
 	})
@@ -131,6 +133,10 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 		}
 		tasks.Go(func() error {
 			c.sendHeartbeats(ctx, host)
+			return nil
+		})
+		tasks.Go(func() error {
+			c.prepareCuts(ctx, host)
 			return nil
 		})
 		tasks.Go(func() error {

@@ -44,11 +44,6 @@ func (c *catalogAccess) AbandonCopies(ctx context.Context, copies []model.CopyID
 	return c.commit(ctx, catalog.Command{Abandon: &catalog.AbandonCommand{Copies: copies}})
 }
 
-// CommitFlush adds a flushed part. It returns CodeConflict unless command.Log.After is the shard's flushed index.
-func (c *catalogAccess) CommitFlush(ctx context.Context, command catalog.FlushCommand) error {
-	return c.commit(ctx, catalog.Command{Flush: &command})
-}
-
 // CommitRewrite replaces inputs by outputs from the next epoch on. It returns CodeConflict if an input is not live.
 func (c *catalogAccess) CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error {
 	return c.commit(ctx, catalog.Command{Rewrite: &catalog.RewriteCommand{Inputs: inputs, Outputs: outputs}})

@@ -68,6 +68,7 @@ type heartbeat struct {
 	IsFenced      bool     `cbor:",omitempty"`
 	SpreadTenants []string `cbor:",omitempty"`
 	CatalogIndex  uint64   `cbor:",omitempty"` // Of the sender's copy.
+	ReportIndex   *uint64  `cbor:",omitempty"` // See getReportIndex.
 	Failure       string   `cbor:",omitempty"` // See Options.CheckFailure.
 	// Retention is the sender's configuration, unless that equals the catalog's policy.
 	Retention    *catalog.RetentionPolicy `cbor:",omitempty"`

@@ -88,10 +88,8 @@ func (c *reporter) WaitForReport(
 		if f.getShard(position.Shard).confirmedIndex >= position.Index {
 			return true
 		}
-		select {
-		case f.requested <- struct{}{}:
-		default:
-		}
+		c.gate.requireReport(position)
+		sendRequest(f.requested)
 		return false
 	})
 	if !isSpread || ctx.Err() != nil {
@@ -214,7 +212,7 @@ func (r *fencedReports) addHeartbeat(message *heartbeat, now time.Time, clusterT
 		if report.AppliedIndex < current.appliedIndex { // It comes from a deposed leader.
 			continue
 		}
-		current.appliedIndex, current.catalogIndex = report.AppliedIndex, message.CatalogIndex
+		current.appliedIndex, current.catalogIndex = report.AppliedIndex, message.getReportIndex()
 		if message.IsFenced && clusterTime != 0 {
 			current.sentAt = now.Add(-time.Duration(max(clusterTime-report.ReportedAt, 0)))
 		}

@@ -15,6 +15,7 @@ import (
 type reporter struct {
 	*catalogAccess
 	fence    reportFence
+	gate     cutGate
 	refusals refusalSet
 	batches  batchCounter
 	links    linkMonitor
@@ -22,9 +23,8 @@ type reporter struct {
 	acknowledgements acknowledgementTimes
 }
 
-// buildHeartbeat dates each report at the last confirmation of its leadership.
+// buildHeartbeat returns the heartbeat for now, which is reportTime on the cluster clock.
 func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTime int64) heartbeat {
-	// The times and CatalogIndex are read first, so that each report includes every batch acknowledged before them.
 	message := heartbeat{Node: c.Self().ID, WallTime: c.readWallClock(now), CatalogIndex: c.state.GetIndex()}
 	message.CoreCount = runtime.GOMAXPROCS(0)
 	message.Refusals = c.refusals.listKeys()
@@ -49,27 +49,7 @@ func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTim
 			message.Failure = err.Error()
 		}
 	}
-	c.fence.prepareHeartbeat(&message, func() (reports []ShardReport) {
-		if c.options.ReportShards == nil || reportTime == 0 {
-			return nil
-		}
-		statuses := map[consensus.GroupID]consensus.Status{}
-		for _, group := range host.ListGroups() {
-			statuses[group.ID()] = group.Status()
-		}
-		for _, report := range c.options.ReportShards() {
-			if status := statuses[GetShardGroup(report.Shard)]; status.IsLeader {
-				// The report can have entries of a later leader.
-				if group := host.GetGroup(GetShardGroup(report.Shard)); group != nil {
-					report.Term = group.Status().Term
-				}
-				report.ReportedAt = reportTime - int64(max(now.Sub(status.ConfirmedAt), 0))
-				report.Leader, report.Voters = message.Node, listPeerIDs(status.Voters)
-				reports = append(reports, report)
-			}
-		}
-		return reports
-	})
+	c.fence.prepareHeartbeat(&message, func() []ShardReport { return c.listReports(host, &message, now, reportTime) })
 	if c.options.ListSpreadTenants != nil {
 		message.SpreadTenants = c.options.ListSpreadTenants()
 	}

@@ -216,6 +216,7 @@ func (n *node) createControl() error {
 		SeedAddresses:       n.options.JoinAddresses,
 		SavedAddresses:      n.directory.identity.CatalogAddresses,
 		ReportShards:        func() []control.ShardReport { return n.shards.ReportShards() },
+		PrepareCuts:         func(ctx context.Context, ranges []model.LogRange) { n.rollups.PrepareCuts(ctx, ranges) },
 		ListSpreadTenants:   func() []string { return n.shards.ListSpreadTenants() },
 		ListOldestWatermarks: func(shard model.ShardID, losesLog bool) map[string]int64 {
 			return n.shards.ListOldestWatermarks(shard, losesLog)

@@ -24,11 +24,14 @@ type advance struct {
 	Responses     []partialsResponse `cbor:"4,keyasint"`
 }
 
-// partialsResponse is one node's response to a partialsRequest.
+// partialsResponse is one node's delivery, or its response to a partialsRequest.
 type partialsResponse struct {
-	EpochIndexes []int  `cbor:"1,keyasint"` // By range: an index into advance.Positions.
+	EpochIndexes []int  `cbor:"1,keyasint"` // By range: an index into advance.Positions, or unusedRange.
 	Compressed   []byte `cbor:"2,keyasint"`
 }
+
+// unusedRange marks a range of a delivery that belongs to no position of the advance.
+const unusedRange = -1
 
 type epochPartial struct {
 	epochIndex int
@@ -41,8 +44,8 @@ type epochRange struct {
 	entries    model.LogRange
 }
 
-// advanceGroup moves group, which is sorted and at previous, through positions, with one call to each node that leads a
-// shard. It changes no replica if it cannot fetch all partials.
+// advanceGroup moves group, which is sorted and at previous, through positions. It calls other nodes only for the
+// partials that they have not delivered, and changes no replica unless it gets all.
 func (f *follower) advanceGroup(ctx context.Context, group []*replica, previous *position, positions []*position) error {
 	if f.directory.IsStalled() { // No checkpoint could free the memory of the new cells.
 		return segment.ErrStalled
@@ -73,12 +76,15 @@ func (f *follower) advanceGroup(ctx context.Context, group []*replica, previous 
 		record.Responses = append(record.Responses, response)
 		return nil
 	}
-	if err := f.callLogHolders(ctx, listEpochRanges(previous, positions), nil, fetchPartials); err != nil {
+	missingRanges := f.addDeliveredPartials(record, group, listEpochRanges(previous, positions))
+	f.metrics.requestedRanges.Add(float64(len(missingRanges)))
+	if err := f.callLogHolders(ctx, missingRanges, nil, fetchPartials); err != nil {
 		return err
 	}
 	if err := f.applyAdvance(ctx, record, group); err != nil {
 		return err
 	}
+	f.notifyProgress() // No read needs the journal.
 	f.checkpoints.appendToJournal(record)
 	return nil
 }
@@ -135,7 +141,7 @@ func (p partialsResponse) decodePartials(memory *admission.Account, partials map
 	reader := wire.NewReader(decodedData)
 	for _, epochIndex := range p.EpochIndexes {
 		list := wire.NewReader(reader.ReadBytes())
-		for len(list.Remaining()) > 0 {
+		for epochIndex != unusedRange && len(list.Remaining()) > 0 {
 			if name := list.ReadBytes(); string(name) != tenant {
 				tenant = string(name)
 			}

@@ -8,7 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -21,10 +24,11 @@ const (
 	maxFollowLag = time.Minute
 )
 
-// follower creates and drops the replicas of a node, and advances them to the epochs for which reads wait.
+// follower creates and drops the replicas of a node, and advances them to each epoch.
 type follower struct {
 	*replicaSet
 	checkpoints         *checkpointer
+	inbox               *cache.Cache[deliveryKey, deliveredRange]
 	isRunning, isLoaded atomic.Bool
 
 	attachMutex     sync.Mutex // Guards tenures, and the positions of the replicas that are not current.
@@ -63,6 +67,7 @@ func (f *follower) followGroup(ctx context.Context, group []*replica, newest *po
 		return nil
 	}
 	if previous.canReach(newest, maxFollowLag) {
+		defer prometheus.NewTimer(f.metrics.advanceSeconds).ObserveDuration()
 		if err := f.catchUp(ctx, group, newest); !model.HasCode(err, model.CodeGone) {
 			return err
 		}
@@ -80,7 +85,6 @@ func (f *follower) catchUp(ctx context.Context, group []*replica, newest *positi
 		if err := f.advanceGroup(ctx, group, previous, positions); err != nil {
 			return err
 		}
-		f.notifyProgress()
 		previous = positions[len(positions)-1]
 	}
 	return nil
@@ -100,19 +104,13 @@ func (f *follower) selectNextPositions(previous model.EpochNumber, newest *posit
 	return append(positions, newest)
 }
 
-// anticipateReads requests an advance to each epoch while snapshots are being pinned, until ctx ends. An investigation
-// would otherwise wait for one advance after another, on each node that it reaches.
-func (f *follower) anticipateReads(ctx context.Context) {
-	const idleTimeout = 30 * time.Second
-	var pinnedAt time.Time
+// watchEpochs requests an advance to each epoch as soon as it is sealed, until ctx ends.
+func (f *follower) watchEpochs(ctx context.Context) {
 	var requestedEpoch model.EpochNumber
 	for ctx.Err() == nil {
 		state := f.options.Catalog.State()
 		index, newest := state.GetIndex(), state.GetNewestEpoch()
-		if newest != nil && state.HasPins(newest.Number) {
-			pinnedAt = time.Now()
-		}
-		if time.Since(pinnedAt) < idleTimeout && newest.Number != requestedEpoch {
+		if newest != nil && newest.Number != requestedEpoch {
 			requestedEpoch = newest.Number
 			wakeTask(f.followRequests)
 		}

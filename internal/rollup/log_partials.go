@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -27,6 +29,9 @@ type summarizer struct {
 	logs        LogReader
 	parts       query.PartOpener
 	logPartials *cache.Cache[partialsKey, *dividedPartials]
+	prepared    *cache.Cache[deliveryKey, preparedRange]
+	// preparingSince is the start of the running preparePartials, or nil.
+	preparingSince atomic.Pointer[time.Time]
 }
 
 const (
@@ -35,6 +40,9 @@ const (
 	storedTables   = summary.AllTables &^ summary.Metrics
 	// maxBuildRows bounds the time for which summary.Build holds a CPU slot.
 	maxBuildRows = 1 << 16
+	// maxPreparationTime is the duration of preparePartials from which a node leaves requests to the other voters. Its
+	// heartbeats report the cuts without partials soon afterwards.
+	maxPreparationTime = 2 * time.Second
 )
 
 // partialsRequest asks a node for the partials of log ranges. The response is the S2 block of, for each range, the
@@ -84,31 +92,94 @@ func (s *summarizer) handlePartials(ctx context.Context, _ model.Peer, encodedRe
 	if err != nil {
 		return nil, err
 	}
+	return compressPartials(results, request.Partitions), nil
+}
+
+// compressPartials returns the response to a partialsRequest for partitions. results has the partials of each range.
+func compressPartials(results [][]*logPartials, partitions []Partition) []byte {
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
 	payload := (*buffer)[:0]
 	for _, partials := range results {
 		var sizeBytes uint32
 		for _, result := range partials {
-			for _, partition := range request.Partitions {
+			for _, partition := range partitions {
 				sizeBytes += result.offsets[partition+1] - result.offsets[partition]
 			}
 		}
 		payload = binary.AppendUvarint(payload, uint64(sizeBytes))
 		for _, result := range partials {
-			for _, partition := range request.Partitions {
+			for _, partition := range partitions {
 				payload = append(payload, result.encoded[result.offsets[partition]:result.offsets[partition+1]]...)
 			}
 		}
 	}
 	*buffer = slices.Grow(payload, s2.MaxEncodedLen(len(payload)))
-	return slices.Clone(s2.Encode((*buffer)[len(payload):cap(*buffer)], *buffer)), nil
+	return slices.Clone(s2.Encode((*buffer)[len(payload):cap(*buffer)], *buffer))
+}
+
+// preparedRange is the partials of the entries from a deliveryKey through an index.
+type preparedRange struct {
+	partials []*logPartials
+	through  uint64
+}
+
+// preparePartials returns those of ranges that it can summarize from the memtables, and their partials.
+func (s *summarizer) preparePartials(
+	ctx context.Context, ranges []model.LogRange, recoveryEpoch model.EpochNumber,
+) (preparedRanges []model.LogRange, partials [][]*logPartials) {
+	s.preparingSince.Store(new(time.Now()))
+	defer s.preparingSince.Store(nil)
+	var mutex sync.Mutex
+	// The request of a replica repeats a failed build, and reports the error.
+	_ = admission.ForEach(ctx, len(ranges), admission.GetSlotCount(ctx), func(ctx context.Context, index int) error {
+		entries := ranges[index]
+		if result, sizeBytes, err := s.buildMemtablePartials(ctx, entries, selectPointRules(true)); err == nil {
+			s.prepared.Put(newDeliveryKey(entries, recoveryEpoch), preparedRange{result.partials, entries.Through}, sizeBytes)
+			mutex.Lock()
+			defer mutex.Unlock()
+			preparedRanges, partials = append(preparedRanges, entries), append(partials, result.partials)
+		}
+		return nil
+	})
+	return preparedRanges, partials
+}
+
+// listPreparedPartials returns the partials that preparePartials has built of a prefix of entries, and the other entries.
+func (s *summarizer) listPreparedPartials(entries model.LogRange) (partials []*logPartials, remaining model.LogRange) {
+	for epoch := s.catalog.State().GetNewestEpoch(); epoch != nil; {
+		next, exists := s.prepared.Get(newDeliveryKey(entries, epoch.RecoveryEpoch))
+		if !exists || next.through > entries.Through {
+			break
+		}
+		partials, entries.After = append(partials, next.partials...), next.through
+	}
+	return partials, entries
+}
+
+// checkPreparationTime returns CodeUnavailable if another voter is likely to summarize entries sooner than this node.
+func (s *summarizer) checkPreparationTime(entries model.LogRange) error {
+	startedAt, knownShard := s.preparingSince.Load(), s.catalog.State().GetShard(entries.Shard)
+	if startedAt == nil || time.Since(*startedAt) < maxPreparationTime || knownShard == nil ||
+		knownShard.Leader != s.nodeID || len(knownShard.Voters) < 2 {
+		return nil
+	}
+	return model.Errorf(model.CodeUnavailable, "the leader of shard=%d has been building partials for duration=%s",
+		entries.Shard, time.Since(*startedAt).Round(time.Millisecond))
 }
 
 // getLogPartials summarizes entries once for the replicas on all nodes.
 func (s *summarizer) getLogPartials(
 	ctx context.Context, entries model.LogRange, rules summary.Tables,
 ) (partials []*logPartials, _ error) {
+	if rules == selectPointRules(true) {
+		if partials, entries = s.listPreparedPartials(entries); entries.After == entries.Through {
+			return partials, nil
+		}
+	}
+	if err := s.checkPreparationTime(entries); err != nil {
+		return nil, err
+	}
 	// Every replica, and so every investigation, waits for each leader's partials. They therefore share its processors with
 	// the batches as a tenant of their own, instead of getting what those leave.
 	suspension := admission.Suspend(ctx)
@@ -131,28 +202,6 @@ func (s *summarizer) getLogPartials(
 		return err
 	})
 	return partials, err
-}
-
-// summarizeLedShards builds the partials of the newest epochs while the memtables have their rows. The replicas ask for
-// them late when they wait for another, failed leader.
-func (s *summarizer) summarizeLedShards(ctx context.Context) error {
-	const epochCount = 4
-	state := s.catalog.State()
-	for _, ledShard := range state.ListShards() {
-		epoch := state.GetNewestEpoch()
-		for index := 0; index < epochCount && epoch != nil && ledShard.Leader == s.nodeID; index++ {
-			previous := state.GetEpoch(epoch.Number - 1)
-			if previous != nil {
-				entries := model.LogRange{
-					Shard: ledShard.ID, After: previous.Cuts.GetIndex(ledShard.ID), Through: epoch.Cuts.GetIndex(ledShard.ID),
-				}
-				// The request of a replica reports an error.
-				_, _ = s.getLogPartials(ctx, entries, selectPointRules(normalizesPoints(epoch)))
-			}
-			epoch = previous
-		}
-	}
-	return nil
 }
 
 func (s *summarizer) buildMemtablePartials(

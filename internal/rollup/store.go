@@ -70,12 +70,13 @@ const (
 	extentPercent   = 1
 	manifestPercent = 3 // Those from the bucket.
 	scanPercent     = 3
-	partialPercent  = 11 // About a minute of the partials of the shards that a node leads.
+	partialPercent  = 2 // Those that replicas have requested.
+	preparedPercent = 7 // About 40 s of the partials of the shards that a node leads.
+	inboxPercent    = 2 // About 20 s of deliveries.
 )
 
 const (
-	// followInterval is how often replicas advance unless a read needs a newer epoch. A memtable keeps its rows for
-	// longer than this after their flush.
+	// followInterval is the pause after a failed advance. A memtable keeps its rows for longer than this after their flush.
 	followInterval      = time.Second
 	placementInterval   = 500 * time.Millisecond
 	maintenanceInterval = time.Second
@@ -88,6 +89,7 @@ type Store struct {
 	*Reader
 	*replicaSet
 	*summarizer
+	*deliverer
 	*checkpointer
 	*follower
 	*rebuilder
@@ -113,12 +115,17 @@ func NewStore(options Options) *Store {
 	s.summarizer = &summarizer{
 		nodeID: set.self.ID, catalog: options.Catalog, logs: options.Logs, parts: options.Parts,
 		logPartials: cache.New[partialsKey, *dividedPartials](set.getMemoryShare(partialPercent)),
+		prepared:    cache.New[deliveryKey, preparedRange](set.getMemoryShare(preparedPercent)),
 	}
+	s.deliverer = &deliverer{replicaSet: set, source: s.summarizer}
 	s.checkpointer = &checkpointer{
 		replicaSet: set, journal: journal{directory: options.Directory}, manifestWritten: make(chan struct{}, 1),
 	}
 	s.uploads = &uploader{replicaSet: set, checkpoints: s.checkpointer, turn: semaphore.NewWeighted(1)}
-	s.follower = &follower{replicaSet: set, checkpoints: s.checkpointer, followRequests: make(chan struct{}, 1)}
+	s.follower = &follower{
+		replicaSet: set, checkpoints: s.checkpointer, followRequests: make(chan struct{}, 1),
+		inbox: cache.New[deliveryKey, deliveredRange](set.getMemoryShare(inboxPercent)),
+	}
 	s.rebuilder = &rebuilder{
 		replicaSet: set, reader: s.Reader, checkpoints: s.checkpointer,
 		downloads: &downloader{
@@ -133,6 +140,7 @@ func NewStore(options Options) *Store {
 	s.progress.Store(new(make(chan struct{})))
 	s.registerMetrics()
 	options.Transport.Handle(partialsMethod, s.handlePartials)
+	options.Transport.Handle(deliveryMethod, s.handleDelivery)
 	options.Transport.Handle(piecesMethod, s.handlePieces)
 	options.Queries.SetCountIndex(s, minIndexedRows)
 	rpc.Register(options.Transport, storedTimesMethod, s.handleStoredTimes)
@@ -166,9 +174,8 @@ func (s *Store) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.repeatTask(ctx, "attach", placementInterval, nil, s.updateReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "follow", followInterval, s.followRequests, s.followEpochs) })
-	tasks.Go(func() { s.repeatTask(ctx, "summarize", followInterval, nil, s.summarizeLedShards) })
 	tasks.Go(func() { s.repeatTask(ctx, "readiness", placementInterval, nil, s.pollReadiness) })
-	tasks.Go(func() { s.anticipateReads(ctx) })
+	tasks.Go(func() { s.watchEpochs(ctx) })
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
 	tasks.Go(func() { s.repeatTask(ctx, "sync", journalSyncInterval, nil, s.syncJournal) })
