@@ -212,7 +212,11 @@ func TestResultsDoNotDependOnRollups(t *testing.T) {
 				c.requireSuccess(<-background)
 				go func() { background <- task() }()
 			}
+			deliveryRandom, preparedIndexes := rand.New(rand.NewPCG(seed, 1)), new([testShardCount]uint64)
 			for range 600 {
+				if deliveryRandom.Uint64N(4) < seed%5 { // From no delivery to one for each entry.
+					c.prepareCuts(preparedIndexes)
+				}
 				index := random.IntN(len(c.stores))
 				switch store, choice := c.stores[index], random.IntN(100); {
 				case choice < 35:
