@@ -87,7 +87,7 @@ func (d *deliverer) PrepareCuts(ctx context.Context, ranges []model.LogRange) {
 		}()
 	}
 	var gracePeriodEnd <-chan time.Time
-	for finishedCount := range len(nodes) {
+	for finishedCount := range nodes {
 		if finishedCount == (len(nodes)+1)/2 {
 			gracePeriodEnd = time.After(deliveryGracePeriod)
 		}
