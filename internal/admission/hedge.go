@@ -34,7 +34,7 @@ func Hedge[Result any](
 ) (Result, error) {
 	request := getScope(ctx).request
 	if request.controller != nil {
-		request.controller.hedges.add(tokensPerOperation)
+		request.controller.hedges.add(tokensPerHedgedCall)
 	}
 	suspension := Suspend(ctx)
 	defer suspension.Resume()

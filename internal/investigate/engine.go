@@ -45,6 +45,7 @@ type Engine struct {
 	examinedServices *prometheus.CounterVec
 	rateChanges      *cache.Cache[rateChangeKey, rateChange]
 	calleeHints      *cache.Cache[hintKey, calleeHint]
+	stepLatencies    admission.UsualLatencies // By the method of a remoteStep.
 }
 
 // EngineOptions configures an Engine.

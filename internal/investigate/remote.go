@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -21,8 +20,9 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-// stragglerDelay is the least time after which the part of one node is repeated on its standbys.
-const stragglerDelay = 150 * time.Millisecond
+// stragglerDelay is the least time after which the part of one node is repeated on its standbys. A host that withholds a
+// processor does so for about as long.
+const stragglerDelay = 20 * time.Millisecond
 
 // servicesTask selects the rollups of several services.
 type servicesTask struct {
@@ -110,12 +110,12 @@ func (s remoteStep[Element]) dispatchTask(
 	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
 	parts := r.divideTask(task)
 	elements := make([][]Element, len(parts))
-	stragglers := stragglerDetector{startTime: time.Now(), quorumCount: int64(len(parts) * 3 / 4)}
+	stragglers := admission.NewStragglerDetector(len(parts), r.stepLatencies.Get(s.method, len(task.Partitions) > 0))
 	err := admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) (err error) {
-		defer stragglers.recordFinish()
+		defer stragglers.RecordFinish()
 		options := admission.HedgeOptions{
-			AttemptCount: 2, Delay: hedgeDelay, IsCPUBound: true, IsFinal: func(err error) bool { return !isUnreachable(err) },
-			ShouldHedge: func() bool { return stragglers.isLate() && r.hasStandbys(parts[index]) },
+			AttemptCount: 2, Delay: hedgeDelay, IsFinal: func(err error) bool { return !isUnreachable(err) },
+			ShouldHedge: func() bool { return stragglers.IsLate() && r.hasStandbys(parts[index]) },
 		}
 		runAttempt := func(ctx context.Context, attempt admission.Attempt) ([]Element, error) {
 			if attempt.Index == 0 {
@@ -130,24 +130,6 @@ func (s remoteStep[Element]) dispatchTask(
 		return err
 	})
 	return slices.Concat(elements...), err
-}
-
-// stragglerDetector tells when the remaining parts of a task have taken twice as long as the first quorumCount. Before that,
-// a repeat on the standbys, which are as busy, would only add load.
-type stragglerDetector struct {
-	startTime                  time.Time
-	quorumCount                int64
-	finishedCount, quorumNanos atomic.Int64
-}
-
-func (d *stragglerDetector) recordFinish() {
-	if d.finishedCount.Add(1) == d.quorumCount {
-		d.quorumNanos.Store(int64(time.Since(d.startTime)))
-	}
-}
-
-func (d *stragglerDetector) isLate() bool {
-	return d.finishedCount.Load() >= d.quorumCount && int64(time.Since(d.startTime)) >= 2*d.quorumNanos.Load()
 }
 
 // hasStandbys reports whether other nodes can run all of part. While a zone is down, most partitions have one replica.

@@ -176,7 +176,8 @@ func (c *clientConnection) call(ctx context.Context, lane Lane, method string, r
 	c.calls[header.callID] = pendingCall{results, memory}
 	c.callMutex.Unlock()
 
-	prefix := admission.AppendIdentity(ctx, append(make([]byte, 0, 64), byte(lane)), model.ClusterVersion(c.version.Load()))
+	peerVersion := max(model.ClusterVersion(c.version.Load()), model.MinClusterVersion)
+	prefix := admission.AppendIdentity(ctx, append(make([]byte, 0, 64), byte(lane)), peerVersion)
 	err := c.writeFrame(ctx, header, prefix, request)
 	if err == nil {
 		select {

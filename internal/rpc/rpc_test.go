@@ -165,7 +165,7 @@ func TestFullLaneDoesNotExcludeOtherLanes(t *testing.T) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
-	for _, fullLane := range []Lane{Bulk, Log} {
+	for _, fullLane := range []Lane{bulkQuery, Bulk, Log} {
 		// A response can arrive before the server has released the charge of its call.
 		for server.inFlightBytes[fullLane].Load() != 0 {
 			time.Sleep(time.Millisecond)
@@ -179,6 +179,25 @@ func TestFullLaneDoesNotExcludeOtherLanes(t *testing.T) {
 				t.Errorf("with the lanes from %d full, lane=%d returned error=%v", fullLane, lane, err)
 			}
 		}
+	}
+}
+
+func TestQueryPassesAFullBulkLane(t *testing.T) {
+	client, server := startEchoNode(t, 1, Options{}), startEchoNode(t, 2, Options{MaxInFlightBytes: callOverheadBytes})
+	startSignal := make(chan struct{})
+	server.Handle("block", func(ctx context.Context, _ model.Peer, _ []byte) ([]byte, error) {
+		close(startSignal)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	go func() { _, _ = client.Call(t.Context(), server.Self(), Bulk, "block", nil) }()
+	<-startSignal
+	for class, expectsResponse := range map[admission.Class]bool{admission.Investigation: true, admission.Merge: false} {
+		ctx, request := admission.NewController(admission.Options{}).Start(t.Context(), class, "tenant")
+		if _, err := client.Call(ctx, server.Self(), Bulk, "echo", nil); (err == nil) != expectsResponse {
+			t.Errorf("class=%s: error=%v, expects_response=%t", class, err, expectsResponse)
+		}
+		request.Finish()
 	}
 }
 

@@ -81,7 +81,7 @@ func (s *serverConnection) readRequests(stream net.Conn) error {
 
 func (s *serverConnection) startCall(header frameHeader, payload []byte, isBorrowed bool) {
 	t, chargedBytes, reader := s.transport, int64(len(payload)+callOverheadBytes), wire.NewReader(payload)
-	lane := min(reader.ReadUvarint(), uint64(Bulk))
+	lane := min(reader.ReadUvarint(), uint64(laneCount-1))
 	// The last call may exceed the limit, so that a Raft snapshot of any size passes.
 	inFlightBytes := t.inFlightBytes[lane].Add(chargedBytes) - chargedBytes
 	if inFlightBytes >= t.options.MaxInFlightBytes {

@@ -38,7 +38,9 @@ type Lane uint8
 const (
 	Control Lane = iota // Heartbeats, votes and catalog commands.
 	Log                 // Log replication and forwarded batches.
-	Bulk                // Files, snapshots and queries.
+	Bulk                // Files, snapshots and other calls of any size.
+	// bulkQuery replaces Bulk in the calls of queries and investigations, so that they do not wait behind copies of files.
+	bulkQuery
 	laneCount
 )
 
@@ -193,6 +195,9 @@ func (t *Transport) Call(ctx context.Context, to model.Peer, lane Lane, method s
 	if t.isSelf(to) {
 		return t.dispatchCall(ctx, t.Self(), method, request)
 	}
+	if lane == Bulk && admission.IsQuery(ctx) {
+		lane = bulkQuery
+	}
 	client, err := t.getClient(connectionKey{to, lane}, 0)
 	if err != nil {
 		return nil, err
@@ -200,7 +205,7 @@ func (t *Transport) Call(ctx context.Context, to model.Peer, lane Lane, method s
 	defer admission.Suspend(ctx).Resume()
 	startTime := time.Now()
 	response, err := client.call(ctx, lane, method, request)
-	if lane == Bulk && admission.IsQuery(ctx) {
+	if lane == bulkQuery {
 		t.avoidanceList.RecordRead(to.ID, method, time.Since(startTime))
 	}
 	t.payloadBytes.WithLabelValues(method).Add(float64(len(request) + len(response)))
@@ -227,8 +232,10 @@ func (t *Transport) Send(to model.Peer, lane Lane, method string, segments ...[]
 func (t *Transport) AbortCalls(to model.Peer, lane Lane, cause error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if client := t.clients[connectionKey{to, lane}]; client != nil {
-		client.close(cause)
+	for key, client := range t.clients {
+		if key.peer == to && (key.lane == lane || lane == Bulk && key.lane == bulkQuery) {
+			client.close(cause)
+		}
 	}
 }
 
@@ -287,7 +294,7 @@ func (t *Transport) getClient(key connectionKey, minFailureAge time.Duration) (*
 	}
 	client = t.clients[key]
 	if client == nil || client.hasFailedFor(minFailureAge) {
-		isPeerSilent := slices.ContainsFunc([]Lane{Control, Log, Bulk}, func(lane Lane) bool {
+		isPeerSilent := slices.ContainsFunc([]Lane{Control, Log, Bulk, bulkQuery}, func(lane Lane) bool {
 			other := t.clients[connectionKey{key.peer, lane}]
 			return other != nil && other.hasTimedOut.Load()
 		})

@@ -1,0 +1,77 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// stragglerRatio is the multiple of the usual time after which a call is late.
+const stragglerRatio = 2
+
+// UsualLatency estimates the 75th percentile of the latencies of one kind of call. The zero value has no sample.
+type UsualLatency struct{ nanos atomic.Int64 }
+
+// addSample moves the estimate three times as far up for a longer latency as down for a shorter one, so it settles where a
+// quarter are longer. A concurrent sample can be lost.
+func (u *UsualLatency) addSample(latency time.Duration) {
+	const stepDivisor = 32
+	switch estimate := u.nanos.Load(); {
+	case estimate == 0:
+		u.nanos.Store(int64(latency))
+	case int64(latency) > estimate:
+		u.nanos.Store(estimate + 3*estimate/stepDivisor + 1)
+	default:
+		u.nanos.Store(estimate - estimate/stepDivisor)
+	}
+}
+
+// UsualLatencies has a UsualLatency for each kind of call. It is safe for concurrent use.
+type UsualLatencies struct{ byKind sync.Map }
+
+// Get returns the UsualLatency of the calls of method that read some services, or all.
+func (u *UsualLatencies) Get(method string, isFleetWide bool) *UsualLatency {
+	type callKind struct {
+		method      string
+		isFleetWide bool
+	}
+	latency, _ := u.byKind.LoadOrStore(callKind{method, isFleetWide}, &UsualLatency{})
+	return latency.(*UsualLatency)
+}
+
+// StragglerDetector tells whether the unfinished calls of one fan-out wait for slow nodes. Otherwise they have much to do,
+// or all nodes are busy, and a hedge would only add load. It is safe for concurrent use.
+type StragglerDetector struct {
+	startTime                  time.Time
+	usual                      *UsualLatency
+	quorumCount                int64
+	finishedCount, quorumNanos atomic.Int64
+}
+
+// NewStragglerDetector starts the time of callCount calls. Too few for a quorum are compared with usual.
+func NewStragglerDetector(callCount int, usual *UsualLatency) *StragglerDetector {
+	const minQuorumCount = 3
+	return &StragglerDetector{startTime: time.Now(), usual: usual, quorumCount: max(int64(callCount*2/3), minQuorumCount)}
+}
+
+// RecordFinish counts the end of a call.
+func (d *StragglerDetector) RecordFinish() {
+	elapsed := time.Since(d.startTime)
+	if d.usual.addSample(elapsed); d.finishedCount.Add(1) == d.quorumCount {
+		d.quorumNanos.Store(int64(elapsed))
+	}
+}
+
+// IsLate reports whether the calls have taken stragglerRatio times as long as the first two thirds of them or, while those
+// have not finished, as such calls usually take.
+func (d *StragglerDetector) IsLate() bool {
+	referenceNanos := d.quorumNanos.Load()
+	if referenceNanos == 0 {
+		referenceNanos = d.usual.nanos.Load()
+	}
+	if referenceNanos == 0 {
+		const unknownLatency = 500 * time.Millisecond
+		referenceNanos = int64(unknownLatency)
+	}
+	return int64(time.Since(d.startTime)) >= stragglerRatio*referenceNanos
+}
