@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
-	"sync/atomic"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -148,7 +148,20 @@ type changeLog struct {
 	updates               []declarationUpdate // Of the entries after the table. A range encodes only the last of each stream.
 	tableBytes            int64               // The size before the first entry.
 	tableStates           []declaration       // At tableIndex, of the streams of all sources.
-	lastPendingTimes      atomic.Pointer[encodedPendingTimes]
+	declaredStreams       []declaredStream
+
+	pendingMutex sync.Mutex // Guards the following fields. Reads of old and of recent epochs share the log of a flush.
+	// replayedStates is tableStates after the first replayedCount updates.
+	replayedStates     []declaration
+	replayedCount      int
+	recentPendingTimes [4]encodedPendingTimes // The evaluators of all partitions request the same few indexes.
+}
+
+// declaredStream is what findPendingTimes needs of a stream with watermarks. It reads all for each epoch, so they are contiguous.
+type declaredStream struct {
+	stateIndex int // In changeLog.tableStates.
+	source     *declaringSource
+	sourceName string
 }
 
 // changeOffset is the length of each partition's changes through a log index.
@@ -199,13 +212,14 @@ func newChangeLog(tenant string, table *shard.Table) *changeLog {
 			}
 		}
 	}
-	l.tableStates = make([]declaration, 0, declaredCount)
+	l.tableStates, l.declaredStreams = make([]declaration, 0, declaredCount), make([]declaredStream, 0, declaredCount)
 	for _, owner := range l.sources {
 		owner.stateOffset = len(l.tableStates)
 		for _, stream := range owner.streams {
 			var state declaration
 			if stream.IsDeclared {
 				state = owner.streams.getDeclaration(stream)
+				l.declaredStreams = append(l.declaredStreams, declaredStream{len(l.tableStates), owner, stream.Key.Source})
 			}
 			l.tableStates = append(l.tableStates, state)
 		}
@@ -340,16 +354,12 @@ func (l *changeLog) countUpdatesThrough(index uint64) int {
 
 // appendUpdates appends to changes the declarations of a partition, for each stream that has a batch in logRange.
 func (l *changeLog) appendUpdates(changes []byte, partition int, logRange model.LogRange) []byte {
-	type streamID struct {
-		source   *declaringSource
-		position int
-	}
-	isAppended := map[streamID]bool{}
+	isAppended := make([]bool, len(l.tableStates))
 	for _, update := range slices.Backward(l.updates[l.countUpdatesThrough(logRange.After):l.countUpdatesThrough(logRange.Through)]) {
-		if !update.source.partitions[partition] || isAppended[streamID{update.source, update.position}] {
+		if !update.source.partitions[partition] || isAppended[update.source.stateOffset+update.position] {
 			continue
 		}
-		isAppended[streamID{update.source, update.position}] = true
+		isAppended[update.source.stateOffset+update.position] = true
 		for _, service := range update.source.services {
 			if shard.GetPartition(service.Name) == partition {
 				streams := update.source.streams
@@ -454,7 +464,7 @@ func (l *changeLog) getChanges(partition int, logRange model.LogRange) []byte {
 func (l *changeLog) getSizeBytes() int64 {
 	const fixedBytes, bytesPerSource, bytesPerOffset, bytesPerUpdate = 4 << 10, 700, 40, 64
 	sizeBytes := fixedBytes + len(l.sources)*bytesPerSource + cap(l.offsets)*bytesPerOffset +
-		(cap(l.updates)+cap(l.tableStates))*bytesPerUpdate
+		(cap(l.updates)+3*cap(l.tableStates))*bytesPerUpdate
 	for _, changes := range l.changes {
 		sizeBytes += cap(changes)
 	}

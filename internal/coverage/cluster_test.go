@@ -108,7 +108,7 @@ func (c *testCluster) commitSeal(command catalog.SealCommand, silentShards ...mo
 		)
 	}
 	c.apply(catalog.Command{Seal: &command})
-	return catalog.Snapshot{Tenant: "tenant", Epoch: c.state.GetNewestEpoch()}
+	return c.getNewestSnapshot()
 }
 
 func countHeaders(log shard.History, wallTime int64) int {
@@ -176,4 +176,8 @@ func (c countingConnection) Write(buffer []byte) (int, error) {
 	count, err := c.Conn.Write(buffer)
 	c.byteCount.Add(int64(count))
 	return count, err
+}
+
+func (c *testCluster) getNewestSnapshot() catalog.Snapshot {
+	return catalog.Snapshot{Tenant: "tenant", Epoch: c.state.GetNewestEpoch()}
 }

@@ -1,11 +1,13 @@
 package coverage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -15,32 +17,77 @@ import (
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// callReplicas returns the results of calls that together have each of items once. An item goes to the first replica
-// of its shard that is not in failedPeers, so that all nodes select the same one, and without any to this node.
-func callReplicas[Item, Result any](
-	ctx context.Context, s *Service, items []Item, getShard func(Item) model.ShardID, failedPeers []model.Peer,
-	call func(context.Context, model.Peer, []Item) (Result, error),
-) ([]Result, error) {
-	self, itemsByPeer := s.options.Transport.Self(), map[model.Peer][]Item{}
+// hedgeDelay is the least time after which the call of a slow node is repeated on the next.
+const hedgeDelay = 20 * time.Millisecond
+
+// replicatedCall is a request about items, each of which several nodes can answer.
+type replicatedCall[Item any] struct {
+	*Service
+	method string
+	// listNodes returns the nodes for an item, the best first. All nodes list them alike, so that they share the caches of one.
+	listNodes     func(Item) []model.Peer
+	encodeRequest func([]Item) []byte
+}
+
+// callNodes returns responses that together have each of items once. An item goes to its first node that is not in
+// excludedPeers, and without any to this node.
+func (c replicatedCall[Item]) callNodes(ctx context.Context, items []Item, excludedPeers ...model.Peer) ([][]byte, error) {
+	self, itemsByPeer := c.options.Transport.Self(), map[model.Peer][]Item{}
 	for _, item := range items {
-		candidates := slices.DeleteFunc(append(s.listReplicas(getShard(item)), self),
-			func(peer model.Peer) bool { return slices.Contains(failedPeers, peer) })
-		itemsByPeer[candidates[0]] = append(itemsByPeer[candidates[0]], item)
+		candidates := slices.DeleteFunc(c.listNodes(item), func(peer model.Peer) bool { return slices.Contains(excludedPeers, peer) })
+		peer := append(candidates, self)[0]
+		itemsByPeer[peer] = append(itemsByPeer[peer], item)
 	}
 	peers := slices.Collect(maps.Keys(itemsByPeer))
-	results := make([][]Result, len(peers))
-	err := admission.ForEach(ctx, len(peers), len(peers), func(ctx context.Context, index int) error {
-		peer := peers[index]
-		result, err := call(ctx, peer, itemsByPeer[peer])
-		results[index] = []Result{result}
-		// This node has already tried every copy of a table.
-		if err != nil && ctx.Err() == nil && peer.ID != self.ID && !isOverInstanceLimit(err) {
-			excludedPeers := append(slices.Clip(failedPeers), peer)
-			results[index], err = callReplicas(ctx, s, itemsByPeer[peer], getShard, excludedPeers, call)
+	responses := make([][][]byte, len(peers))
+	stragglers := admission.NewStragglerDetector(len(peers), c.latencies.Get(c.method, len(items) >= shard.PartitionCount))
+	err := admission.ForEach(ctx, len(peers), len(peers), func(ctx context.Context, index int) (err error) {
+		defer stragglers.RecordFinish()
+		peer, options := peers[index], admission.HedgeOptions{
+			AttemptCount: 2, Delay: hedgeDelay, IsFinal: isOverInstanceLimit,
+			ShouldHedge: func() bool { return len(excludedPeers) == 0 && stragglers.IsLate() },
 		}
+		if peer.ID == self.ID { // This node tries every copy of a table.
+			options.AttemptCount = 1
+		}
+		responses[index], err = admission.Hedge(ctx, options, func(ctx context.Context, attempt admission.Attempt) ([][]byte, error) {
+			if attempt.Index > 0 {
+				return c.callNodes(ctx, itemsByPeer[peer], append(slices.Clip(excludedPeers), peer)...)
+			}
+			response, err := c.options.Transport.Call(ctx, peer, rpc.Bulk, c.method, c.encodeRequest(itemsByPeer[peer]))
+			return [][]byte{response}, err
+		})
 		return err
 	})
-	return slices.Concat(results...), err
+	return slices.Concat(responses...), err
+}
+
+// listEvaluators returns the two nodes that keep the views of a partition, in different zones if possible. They do not depend
+// on leaderships, which move with the load. The one that answers sooner is first.
+func (s *Service) listEvaluators(tenant string, partition int) []model.Peer {
+	const evaluatorCount = 2
+	key, avoided := append([]byte{byte(partition)}, tenant...), s.options.Transport.GetAvoidanceList()
+	nodes := slices.DeleteFunc(s.options.Catalog.State().ListNodes(), func(node *catalog.Node) bool {
+		return !node.Up || node.Roles&(catalog.RoleHot|catalog.RoleWarm) == 0
+	})
+	var evaluators []*catalog.Node
+	for len(evaluators) < evaluatorCount && len(nodes) > 0 {
+		getScore := func(node *catalog.Node) uint64 {
+			score := node.ID.ComputeRendezvousHash(key) >> 1
+			if len(evaluators) > 0 && node.Zone != evaluators[0].Zone {
+				score |= 1 << 63
+			}
+			return score
+		}
+		best := slices.MaxFunc(nodes, func(a, b *catalog.Node) int { return cmp.Compare(getScore(a), getScore(b)) })
+		evaluators, nodes = append(evaluators, best), slices.DeleteFunc(nodes, func(node *catalog.Node) bool { return node == best })
+	}
+	slices.SortStableFunc(evaluators, func(a, b *catalog.Node) int { return cmp.Compare(a.GetPenalty(avoided), b.GetPenalty(avoided)) })
+	peers := make([]model.Peer, len(evaluators))
+	for index, node := range evaluators {
+		peers[index] = node.Peer
+	}
+	return peers
 }
 
 // epochState is what another node needs of a snapshot.
@@ -51,6 +98,10 @@ type epochState struct {
 	Clock  epochClock        `cbor:"4,keyasint"`
 
 	RecoveryEpoch model.EpochNumber `cbor:"5,keyasint,omitempty"`
+}
+
+func newEpochState(snapshot catalog.Snapshot) epochState {
+	return epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), snapshot.Epoch.RecoveryEpoch}
 }
 
 func (e *epochState) getPartitionKey(partition int) partitionKey {
@@ -86,15 +137,14 @@ func callPartitions[Parameters any](
 			return len(partitionSelection.Services) == 0
 		})
 	}
-	epoch := epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), snapshot.Epoch.RecoveryEpoch}
-	getShard := func(partitionSelection selection) model.ShardID {
-		return shard.LocatePartition(epoch.Tenant, partitionSelection.Partition, s.options.Catalog.State().GetInitialShardCount())
-	}
-	return callReplicas(ctx, s, selections, getShard, nil,
-		func(ctx context.Context, peer model.Peer, selections []selection) ([]byte, error) {
-			request := wire.Marshal(partitionRequest[Parameters]{Epoch: epoch, Selections: selections, Parameters: parameters})
-			return s.options.Transport.Call(ctx, peer, rpc.Bulk, method, request)
-		})
+	epoch := newEpochState(snapshot)
+	return replicatedCall[selection]{
+		Service: s, method: method,
+		listNodes: func(selected selection) []model.Peer { return s.listEvaluators(epoch.Tenant, selected.Partition) },
+		encodeRequest: func(selections []selection) []byte {
+			return wire.Marshal(partitionRequest[Parameters]{Epoch: epoch, Selections: selections, Parameters: parameters})
+		},
+	}.callNodes(ctx, selections)
 }
 
 // visitPartitions calls visit for each selection of the request, or for each step of a large one. The calls have any
@@ -124,6 +174,7 @@ func (r *partitionRequest[Parameters]) visitPartitions(
 			return visitLargePartition(ctx, &r.Epoch, large.responses, selected.Services, visitView)
 		}
 		if err == nil {
+			s.recordDemand(r.Epoch.Tenant, selected.Partition, view)
 			visitView(view)
 		}
 		return err

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -49,12 +48,11 @@ func (s *Service) fetchChanges(ctx context.Context, key partitionKey, knownCuts,
 			ranges = append(ranges, logRange)
 		}
 	}
-	getShard := func(logRange model.LogRange) model.ShardID { return logRange.Shard }
-	return callReplicas(ctx, s, ranges, getShard, nil,
-		func(ctx context.Context, peer model.Peer, ranges []model.LogRange) ([]byte, error) {
-			return s.options.Transport.Call(ctx, peer, rpc.Bulk, changesMethod,
-				wire.Marshal(changesRequest{key, ranges}))
-		})
+	return replicatedCall[model.LogRange]{
+		Service: s, method: changesMethod,
+		listNodes:     func(logRange model.LogRange) []model.Peer { return s.listReplicas(logRange.Shard) },
+		encodeRequest: func(ranges []model.LogRange) []byte { return wire.Marshal(changesRequest{key, ranges}) },
+	}.callNodes(ctx, ranges)
 }
 
 // handleChanges returns the concatenated changes of the ranges.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -62,6 +63,8 @@ type partitionView struct {
 	entryCount int // Of its services and instances.
 	// step is nil if the view has all services of the partition.
 	step *partitionStep
+
+	isRequested atomic.Bool // Otherwise only RunPrefetch has used it.
 
 	signals       [originSetCount]cache.Lazy[*signalIndex]
 	pendingLimits cache.Lazy[*[model.SignalCount]pendingLimit]

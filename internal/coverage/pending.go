@@ -2,7 +2,6 @@ package coverage
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -49,29 +48,21 @@ func comparePendingGroups(a, b pendingGroup) int {
 	return strings.Compare(a.source, b.source)
 }
 
-// joinPendingGroups returns one group for each period of streams, which are groups of one stream each.
-func joinPendingGroups(streams []pendingGroup) []pendingGroup {
-	type groupKey struct {
-		delivery progress.Tick
-		isOpen   bool
-	}
-	var minDelivery progress.Tick
-	for _, stream := range streams {
-		minDelivery = max(minDelivery, stream.delivery-progress.ToTick(pendingGroupHorizon))
-	}
-	groups, period := map[groupKey]pendingGroup{}, progress.ToTick(pendingGroupPeriod)
-	for _, stream := range streams {
-		stream.delivery = (max(stream.delivery, minDelivery) + period - 1) / period * period
-		key := groupKey{stream.delivery, stream.isOpen()}
-		if group, exists := groups[key]; exists {
-			if comparePendingGroups(group, stream) < 0 {
-				stream.source = group.source
+// addStream joins the group of one stream to p. Deliveries before minDelivery share a group.
+func (p *pendingStreams) addStream(stream pendingGroup, minDelivery progress.Tick) {
+	p.addRange(stream.times)
+	period := progress.ToTick(pendingGroupPeriod)
+	stream.delivery = (max(stream.delivery, minDelivery) + period - 1) / period * period
+	for index := range p.groups {
+		if group := &p.groups[index]; group.delivery == stream.delivery && group.isOpen() == stream.isOpen() {
+			if comparePendingGroups(stream, *group) < 0 {
+				group.source = stream.source
 			}
-			stream.times = stream.times.Union(group.times)
+			group.times = group.times.Union(stream.times)
+			return
 		}
-		groups[key] = stream
 	}
-	return slices.SortedFunc(maps.Values(groups), comparePendingGroups)
+	p.groups = append(p.groups, stream)
 }
 
 // getPendingTimes returns the times that d can still deliver for a service that it has not carried. An anonymous stream is
@@ -94,6 +85,9 @@ const maxPendingRanges = 64
 
 func (p *pendingStreams) addRange(times model.TimeRange) {
 	ranges := p.ranges
+	if last := len(ranges) - 1; last >= 0 && ranges[last].Start <= times.Start && times.End <= ranges[last].End {
+		return
+	}
 	first := sort.Search(len(ranges), func(index int) bool { return ranges[index].End >= times.Start })
 	end := first
 	for ; end < len(ranges) && ranges[end].Start <= times.End; end++ {
@@ -147,38 +141,57 @@ func (l *changeLog) appendPendingTimes(changes []byte, id model.ShardID, index u
 	if len(l.sources) == 0 {
 		return changes
 	}
-	encoded := l.lastPendingTimes.Load() // Each partition requests the same index.
-	if encoded == nil || encoded.index != index {
-		encoded = &encodedPendingTimes{index, l.findPendingTimes(index).appendEncoded(nil)}
-		l.lastPendingTimes.Store(encoded)
+	l.pendingMutex.Lock()
+	defer l.pendingMutex.Unlock()
+	position := slices.IndexFunc(l.recentPendingTimes[:], func(times encodedPendingTimes) bool {
+		return times.index == index && times.data != nil
+	})
+	if position < 0 {
+		copy(l.recentPendingTimes[1:], l.recentPendingTimes[:])
+		position, l.recentPendingTimes[0] = 0, encodedPendingTimes{index, l.findPendingTimes(index).appendEncoded(nil)}
 	}
-	return append(wire.AppendUvarints(changes, changePendingTimes, uint64(id)), encoded.data...)
+	return append(wire.AppendUvarints(changes, changePendingTimes, uint64(id)), l.recentPendingTimes[position].data...)
+}
+
+// replayStates returns the states of all streams at index. The next call modifies them.
+func (l *changeLog) replayStates(index uint64) []declaration {
+	updateCount := l.countUpdatesThrough(index)
+	if l.replayedStates == nil || updateCount < l.replayedCount {
+		l.replayedStates, l.replayedCount = append(l.replayedStates[:0], l.tableStates...), 0
+	}
+	for ; l.replayedCount < updateCount; l.replayedCount++ {
+		update := &l.updates[l.replayedCount]
+		l.replayedStates[update.source.stateOffset+update.position] = update.state
+	}
+	return l.replayedStates
 }
 
 func (l *changeLog) findPendingTimes(index uint64) *pendingTimes {
-	states, result := slices.Clone(l.tableStates), &pendingTimes{}
-	for _, update := range l.updates[:l.countUpdatesThrough(index)] {
-		states[update.source.stateOffset+update.position] = update.state
-	}
-	for _, owner := range l.sources {
-		sessions := states[owner.stateOffset:][:len(owner.streams)]
-		for position, stream := range owner.streams {
-			if !stream.IsDeclared {
-				continue
+	states, result := l.replayStates(index), &pendingTimes{}
+	visitStreams := func(visit func(model.Signal, pendingGroup)) {
+		for _, stream := range l.declaredStreams {
+			state := &states[stream.stateIndex]
+			if state.isSuperseded {
+				state = new(state.applySuccessors(states[stream.source.stateOffset:][:len(stream.source.streams)]))
 			}
-			state := sessions[position].applySuccessors(sessions)
-			if times, streams := state.getPendingTimes(), &result[state.signal]; !times.IsEmpty() {
-				streams.addRange(times)
-				streams.groups = append(streams.groups, pendingGroup{times, state.delivery, stream.Key.Source})
+			if times := state.getPendingTimes(); !times.IsEmpty() {
+				visit(state.signal, pendingGroup{times, state.delivery, stream.sourceName})
 			}
 		}
 	}
+	var minDeliveries [model.SignalCount]progress.Tick
+	visitStreams(func(signal model.Signal, stream pendingGroup) {
+		minDeliveries[signal] = max(minDeliveries[signal], stream.delivery-progress.ToTick(pendingGroupHorizon))
+	})
+	visitStreams(func(signal model.Signal, stream pendingGroup) {
+		result[signal].addStream(stream, minDeliveries[signal])
+	})
 	for signal := range result {
 		streams := &result[signal]
 		if excess := len(streams.ranges) - maxPendingRanges; excess > 0 {
 			streams.ranges[excess].Start, streams.ranges = streams.ranges[0].Start, streams.ranges[excess:]
 		}
-		streams.groups = joinPendingGroups(streams.groups)
+		slices.SortFunc(streams.groups, comparePendingGroups)
 	}
 	return result
 }

@@ -4,7 +4,7 @@
 // Invariants:
 //   - Every result is a function of the snapshot's epoch: of the stream table at each shard's cut, and of the times of
 //     the seal and of the shards' last reports.
-//   - A service is classified on one node, from the join of what all shards have about it.
+//   - A service is classified on an evaluator of its partition, from the join of what all shards have about it.
 //   - The state of an origin follows from its own instance and host, and only a fact ends it.
 //   - A stream with watermarks can carry any service next, so its pendingTimes limit all services.
 //   - Only a closing batch proves that no record is outstanding. Every other end passes through originStatus.applyEnd.
@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -41,6 +42,7 @@ type Shards interface {
 type Catalog interface {
 	State() *catalog.State
 	Sync(ctx context.Context) error
+	WaitForIndex(ctx context.Context, index uint64) error
 	ResolveSnapshot(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
 	WaitForCommits(ctx context.Context, positions []model.LogPosition) error
 }
@@ -63,6 +65,8 @@ type Service struct {
 	reads          *cache.Cache[readKey, ReadCoverage]
 	readFailures   *cache.Cache[string, time.Time]         // By tenant, the last failure of GetReadCoverage.
 	fullBuildLocks [fullBuildLockCount]*semaphore.Weighted // By the hash of a tenant.
+	latencies      admission.UsualLatencies
+	prefetches     prefetchTable
 
 	mutex sync.Mutex
 	// recentCuts has the highest indexes, in ascending order, at which each shard was read. A table is derived from
@@ -90,6 +94,7 @@ func NewService(options Options) *Service {
 	options.Transport.Handle(historyMethod, s.handleHistory)
 	options.Transport.Handle(checkMethod, s.handleCheck)
 	options.Transport.Handle(changesMethod, s.handleChanges)
+	options.Transport.HandleMessage(prefetchMethod, s.handlePrefetch)
 	rpc.Register(options.Transport, originsMethod, s.handleOrigins)
 	rpc.Register(options.Transport, readCoverageMethod, s.handleReadCoverage)
 	return s

@@ -261,6 +261,7 @@ func (n *node) runServices(ctx context.Context) {
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
 	tasks.Go(func() { n.rollups.Run(ctx) })
+	tasks.Go(func() { n.coverage.RunPrefetch(ctx) })
 	tasks.Go(func() { n.investigations.RunIndexRefresh(ctx) })
 	tasks.Go(func() { n.ruler.Run(ctx, n.incidents.AnnotateAlerts) })
 	tasks.Go(func() { n.incidents.Run(ctx) })

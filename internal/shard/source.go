@@ -52,7 +52,7 @@ func GetSender(stream model.StreamKey) progress.Sender {
 	return progress.Sender(xxh3.HashStringSeed(stream.Source, uint64(stream.Signal)) | 1)
 }
 
-// PartitionCount is the number of partitions of a tenant's services. One node evaluates the coverage of each.
+// PartitionCount is the number of partitions of a tenant's services. Two nodes evaluate the coverage of each.
 const PartitionCount = 8
 
 // GetPartition returns the partition of a service.
