@@ -1,14 +1,25 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// pinSpacing is the least time between two rounds of a tenant's pin commands on one node. A round does not wait for
+	// the commit of earlier ones, which would double the latency of a burst.
+	pinSpacing = 2 * time.Millisecond
+	// maxPinRoundCount bounds a tenant's rounds in flight on one node, so that a slow catalog gets larger batches.
+	maxPinRoundCount = 8
 )
 
 // pinRequest is a call of Pin that waits for its batch.
@@ -19,33 +30,50 @@ type pinRequest struct {
 	err       error
 }
 
-// pinQueues has, for each tenant with pin commands in flight, the requests that arrived since those were sent.
+// pinQueue is the requests of one tenant that are not yet in a command.
+type pinQueue struct {
+	requests []*pinRequest
+	// roundCount is the number of rounds in flight. isSpacing is true for pinSpacing after the start of one.
+	roundCount int
+	isSpacing  bool
+}
+
+// pinQueues has the queue of each tenant with pins in flight.
 type pinQueues struct {
 	mutex    sync.Mutex
-	byTenant map[string][]*pinRequest
+	byTenant map[string]*pinQueue
 }
 
-// enqueue reports whether the caller must start to drain the queue.
-func (q *pinQueues) enqueue(tenant string, requests ...*pinRequest) (isFirst bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	queuedRequests, isActive := q.byTenant[tenant]
-	q.byTenant[tenant] = append(queuedRequests, requests...)
-	return !isActive
-}
-
-// dequeueAll returns the requests whose callers still wait. If there is none, it removes the queue.
-func (q *pinQueues) dequeueAll(tenant string) []*pinRequest {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	requests := slices.DeleteFunc(q.byTenant[tenant], func(request *pinRequest) bool {
-		return request.ctx.Err() != nil
-	})
-	q.byTenant[tenant] = nil
-	if len(requests) == 0 {
-		delete(q.byTenant, tenant)
+// updatePinQueue applies update to the queue of tenant, and starts a round with its requests if it can.
+func (c *snapshotService) updatePinQueue(tenant string, update func(*pinQueue)) {
+	c.pins.mutex.Lock()
+	defer c.pins.mutex.Unlock()
+	queue := cmp.Or(c.pins.byTenant[tenant], &pinQueue{})
+	c.pins.byTenant[tenant] = queue
+	if update(queue); queue.isSpacing || queue.roundCount == maxPinRoundCount {
+		return
 	}
-	return requests
+	requests := slices.DeleteFunc(queue.requests, func(request *pinRequest) bool { return request.ctx.Err() != nil })
+	if queue.requests = nil; len(requests) > 0 {
+		queue.roundCount, queue.isSpacing = queue.roundCount+1, true
+		go c.runPinRound(tenant, requests)
+	} else if queue.roundCount == 0 {
+		delete(c.pins.byTenant, tenant)
+	}
+}
+
+func (c *snapshotService) enqueuePins(tenant string, requests ...*pinRequest) {
+	c.updatePinQueue(tenant, func(queue *pinQueue) { queue.requests = append(queue.requests, requests...) })
+}
+
+func (c *snapshotService) runPinRound(tenant string, requests []*pinRequest) {
+	time.AfterFunc(pinSpacing, func() { c.updatePinQueue(tenant, func(queue *pinQueue) { queue.isSpacing = false }) })
+	var commands sync.WaitGroup
+	for batch := range slices.Chunk(requests, catalog.MaxPinBatchSize) {
+		commands.Go(func() { c.submitPins(tenant, batch) })
+	}
+	commands.Wait()
+	c.updatePinQueue(tenant, func(queue *pinQueue) { queue.roundCount-- })
 }
 
 // Pin leases the newest epoch, once that includes commitTokens. Concurrent calls share catalog commands.
@@ -57,9 +85,7 @@ func (c *snapshotService) Pin(ctx context.Context, tenant string, commitTokens [
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	request := &pinRequest{ctx: ctx, done: make(chan struct{})}
-	if c.pins.enqueue(tenant, request) {
-		go c.drainPinQueue(tenant)
-	}
+	c.enqueuePins(tenant, request)
 	select {
 	case <-request.done:
 	case <-ctx.Done():
@@ -72,14 +98,41 @@ func (c *snapshotService) Pin(ctx context.Context, tenant string, commitTokens [
 	return c.state.GetSnapshot(tenant, request.reference)
 }
 
-func (c *snapshotService) drainPinQueue(tenant string) {
-	for requests := c.pins.dequeueAll(tenant); len(requests) > 0; requests = c.pins.dequeueAll(tenant) {
-		var commands sync.WaitGroup
-		for batch := range slices.Chunk(requests, catalog.MaxPinBatchSize) {
-			commands.Go(func() { c.submitPins(tenant, batch) })
+// RunPinned is Pin without commit tokens, and calls read while the pin commits. read gets an unpinned snapshot with the
+// same content as the pin, and so with another ID. If a seal precedes the pin after all, that call is canceled, and read
+// is called again with the pin. RunPinned returns the error of its last call, and the pin also after such an error.
+func (c *snapshotService) RunPinned(
+	ctx context.Context, tenant string, read func(context.Context, catalog.Snapshot) error,
+) (pinned catalog.Snapshot, _ error) {
+	preview, previewErr := c.state.GetNewestSnapshot(tenant, c.clock.GetTime().UnixNano())
+	previewContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pinErr, readErr error
+	var isPreviewValid bool
+	var pinning sync.WaitGroup
+	pinning.Go(func() {
+		pinned, pinErr = c.Pin(admission.DetachSlot(ctx), tenant, nil)
+		isPreviewValid = pinErr == nil && previewErr == nil && pinned.Delay == preview.Delay &&
+			pinned.Epoch.Number == preview.Epoch.Number
+		if !isPreviewValid {
+			cancel()
 		}
-		commands.Wait()
+	})
+	callRead := func(ctx context.Context, snapshot catalog.Snapshot) (err error) {
+		defer admission.RecoverPanic(&err)
+		return read(ctx, snapshot)
 	}
+	if previewErr == nil {
+		readErr = callRead(previewContext, preview)
+	}
+	if pinning.Wait(); pinErr != nil {
+		return catalog.Snapshot{}, pinErr
+	}
+	// The unpinned ID ends after catalog.RecentEpochLifetime.
+	if !isPreviewValid || model.HasCode(readErr, model.CodeGone) {
+		readErr = callRead(ctx, pinned)
+	}
+	return pinned, readErr
 }
 
 // submitPins queues the requests beyond the tenant's quota again, so that the next command refuses them.
@@ -98,7 +151,7 @@ func (c *snapshotService) submitPins(tenant string, batch []*pinRequest) {
 	}
 	result, err := c.submit(context.Background(), catalog.Command{Pin: &command})
 	if err == nil {
-		c.pins.enqueue(tenant, batch[result.PinCount:]...)
+		c.enqueuePins(tenant, batch[result.PinCount:]...)
 		batch = batch[:result.PinCount]
 	}
 	for ordinal, request := range batch {

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"context"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -51,5 +53,40 @@ func TestLayoutIsHeldUntilItsLastReadEnds(t *testing.T) {
 	requireSuccess(t, node.commit(t.Context(), seal))
 	if hold.renewal.Stop() || node.State().GetEpoch(layout.Epoch) != nil {
 		t.Errorf("epoch=%d is still held after the release", layout.Epoch)
+	}
+}
+
+func TestRunPinnedEndsWithAReadOfThePinnedEpoch(t *testing.T) {
+	node := startCatalog(t)[1]
+	requireSuccess(t, node.WaitForCommits(t.Context(), nil))
+	for _, sealsFirst := range []bool{false, true} {
+		readStarted := make(chan struct{})
+		node.options.GetMaxPins = func(string) int { // The pin is proposed only after the first read has begun.
+			if <-readStarted; sealsFirst {
+				requireSuccess(t, node.commit(t.Context(), catalog.Command{Seal: &catalog.SealCommand{
+					WallTime: time.Now().UnixNano(),
+				}}))
+			}
+			return 2
+		}
+		var reads []catalog.Snapshot
+		pinned, err := node.RunPinned(t.Context(), "tenant", func(ctx context.Context, snapshot catalog.Snapshot) error {
+			if reads = append(reads, snapshot); len(reads) == 1 {
+				if close(readStarted); sealsFirst {
+					<-ctx.Done()
+				}
+			}
+			return ctx.Err()
+		})
+		requireSuccess(t, err)
+		listed := node.State().ListSnapshots("tenant", catalog.SnapshotReference{}, 2)
+		if reads[len(reads)-1].Epoch != pinned.Epoch || listed[len(listed)-1].ID != pinned.ID || sealsFirst && len(reads) != 2 {
+			t.Errorf("seals_first=%t: reads=%v for pinned=%v", sealsFirst, reads, pinned)
+		}
+	}
+	node.options.GetMaxPins = func(string) int { return 2 }
+	_, err := node.RunPinned(t.Context(), "tenant", func(context.Context, catalog.Snapshot) error { return nil })
+	if !model.HasCode(err, model.CodeRateLimited) {
+		t.Errorf("RunPinned beyond the quota returned error=%v", err)
 	}
 }

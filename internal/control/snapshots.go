@@ -23,7 +23,7 @@ type snapshotService struct {
 
 func newSnapshotService(member *membership) *snapshotService {
 	service := &snapshotService{membership: member}
-	service.pins.byTenant, service.holds.byLayout = map[string][]*pinRequest{}, map[catalog.Layout]*layoutHold{}
+	service.pins.byTenant, service.holds.byLayout = map[string]*pinQueue{}, map[catalog.Layout]*layoutHold{}
 	return service
 }
 

@@ -206,6 +206,9 @@ func (s *Service) decompress(
 	decompressor := otlp.Decompressor{
 		LimitBytes: otlp.MaxPayloadBytes, Reserve: ticket.Reserve, IsSufficient: isSufficient,
 	}
+	if isInternal(batch.Metadata.Stream.Tenant) { // It has few records, and a request waits for it, so it takes no slot.
+		ctx = context.Background()
+	}
 	return admission.Run(ctx, func(context.Context) error {
 		return payload.Decompress(decompressor, func(decompressedData []byte) error {
 			if err := ticket.Reserve(copyCount * max(int64(len(decompressedData))-estimatedBytes, 0)); err != nil {

@@ -34,6 +34,7 @@ import (
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/investigate/analysisstore"
+	"github.com/epochstore/epochstore/internal/investigate/resultstore"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/lookup"
 	"github.com/epochstore/epochstore/internal/model"
@@ -149,8 +150,11 @@ func (n *node) createServices() error {
 		MemoryBytes:  n.getMemoryShare(rollupPercent - symptomIndexPercent - analysisCachePercent),
 		GetDiskBytes: func() int64 { return n.store.GetDiskUsage().CapacityBytes / rollupDiskDivisor },
 	})
+	reports := &resultstore.Writer{
+		Catalog: n.control.State(), Self: n.transport.Self().ID, Avoided: n.transport.GetAvoidanceList(), Ingest: n.writeDerived,
+	}
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
-		Snapshots: n.control, Write: n.writeDerived, Clock: n.control.Clock(), Registerer: n.registry,
+		Snapshots: n.control, Write: reports.Write, Clock: n.control.Clock(), Registerer: n.registry,
 		ChooseCoordinator: n.control.ChooseSubstitute, ChooseIdleNode: n.control.ChooseIdleNode, NodeName: n.options.Name,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
 			Queries: n.queries, GetCoverage: n.coverage.GetOwnCoverage, ListStalledTraces: n.coverage.ListStalledTraces,

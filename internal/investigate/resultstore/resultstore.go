@@ -33,13 +33,9 @@ const (
 	keyAttribute      = "key"
 	entryAttribute    = "entry"
 	entryField        = block.AttributePrefix + entryAttribute
-	// sourceCount spreads the records of a tenant over the shards without creating a stream for each.
-	sourceCount = 8
-	keyBytes    = 16
-	// commitTimeout bounds the wait for an epoch that includes a record.
+	keyBytes          = 16
+	// commitTimeout bounds the retries of a write, and the wait for an epoch that includes a record.
 	commitTimeout = 10 * time.Second
-	// attemptTimeout bounds the first wait for a shard to commit a record, and each later wait adds as much.
-	attemptTimeout = 2 * time.Second
 	// DefaultListLimit is the number of entries that List returns for a limit of zero.
 	DefaultListLimit = 100
 	maxListLimit     = 1000
@@ -56,7 +52,7 @@ type Store struct {
 	Snapshots Snapshots
 	Queries   *query.Engine
 	Clock     *model.ClusterClock // Optional.
-	// Write is ingest.Service.Write.
+	// Write is Writer.Write.
 	Write func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 }
 
@@ -105,43 +101,13 @@ func (s *Store) Put(ctx context.Context, tenant string, result *report.Result) (
 	if err != nil {
 		return nil, fmt.Errorf("encode the record: %w", err)
 	}
-	writeResult, err := s.writeRecord(ctx, ingest.Request{
+	writeResult, err := s.Write(ctx, ingest.Request{
 		Tenant: storeTenantPrefix + tenant, Signal: model.Logs, Body: body, BatchID: key,
-	}, int(keyBuffer[keyBytes-1]))
+	})
 	if err != nil {
 		return nil, fmt.Errorf("store the result: %w", err)
 	}
 	return insertID(data, key+"-"+model.FormatCommitToken(writeResult.Position)), nil
-}
-
-// writeRecord retries a transient failure with the source after sourceIndex, whose shard can have a leader. A failed
-// attempt can still commit, so readers ignore a repeated key.
-func (s *Store) writeRecord(ctx context.Context, request ingest.Request, sourceIndex int) (ingest.Result, error) {
-	const retryInterval = 100 * time.Millisecond
-	deadline := time.Now().Add(commitTimeout)
-	for attemptCount := 1; ; attemptCount++ {
-		request.Source = fmt.Sprint("results-", (sourceIndex+attemptCount)%sourceCount)
-		timeout := time.Duration(attemptCount) * attemptTimeout
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		writeResult, err := s.Write(attemptContext, request)
-		if err != nil && attemptContext.Err() != nil && ctx.Err() == nil {
-			err = model.Errorf(model.CodeUnavailable, "no commit within timeout=%s: %v", timeout, err)
-		}
-		cancel()
-		if err == nil && writeResult.RejectedCount > 0 {
-			return writeResult, model.Errorf(model.CodeUnavailable, "the record was rejected: %s",
-				writeResult.RejectedMessage)
-		}
-		if err == nil || !model.AsError(err).IsRetryable() || attemptCount >= sourceCount &&
-			time.Now().After(deadline) {
-			return writeResult, err
-		}
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
-			return writeResult, err
-		}
-	}
 }
 
 // getStoreSnapshot returns the newest epoch for the internal tenant that holds the results of tenant.

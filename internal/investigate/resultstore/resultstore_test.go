@@ -10,25 +10,9 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/ingest"
-	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/querytest"
 )
-
-func TestPutUsesAnotherSourceIfAShardHasNoLeader(t *testing.T) {
-	var unavailableSource string
-	store := Store{Write: func(_ context.Context, request ingest.Request) (ingest.Result, error) {
-		if unavailableSource == "" || request.Source == unavailableSource {
-			unavailableSource = request.Source
-			return ingest.Result{}, model.Errorf(model.CodeUnavailable, "the shard has no reachable leader")
-		}
-		return ingest.Result{}, nil
-	}}
-	if _, err := store.Put(t.Context(), "tenant", &report.Result{}); err != nil {
-		t.Error(err)
-	}
-}
 
 type fixedSnapshots struct{ Snapshots }
 
