@@ -54,7 +54,7 @@ func (w *Writer) Write(ctx context.Context, request ingest.Request) (ingest.Resu
 	for roundCount := 1; ; roundCount++ {
 		timeout := time.Duration(roundCount) * roundTimeout
 		roundContext, cancel := context.WithTimeout(ctx, timeout)
-		result, err := w.writeRound(roundContext, request, w.selectShards(roundCount*roundShardCount))
+		result, err := w.writeRound(roundContext, request, w.selectShards(ctx, roundCount*roundShardCount))
 		if err != nil && roundContext.Err() != nil && ctx.Err() == nil {
 			err = model.Errorf(model.CodeUnavailable, "no commit within timeout=%s: %v", timeout, err)
 		}
@@ -101,7 +101,7 @@ func (w *Writer) writeRound(ctx context.Context, request ingest.Request, shards 
 
 // selectShards returns up to limit shards, the likely quickest first. They have different leaders if that is possible.
 // A shard that this node leads saves a round trip, and makes the request depend on no other single node.
-func (w *Writer) selectShards(limit int) []*catalog.Shard {
+func (w *Writer) selectShards(ctx context.Context, limit int) []*catalog.Shard {
 	preferredLeader := w.Self
 	if current := w.preference.Load(); current != nil && time.Now().Before(current.expiresAt) {
 		preferredLeader = current.leader
@@ -120,7 +120,11 @@ func (w *Writer) selectShards(limit int) []*catalog.Shard {
 			continue
 		}
 		next := candidate{shard: entry, leaderOrdinal: countByLeader[entry.Leader]}
-		if next.penalty = w.Catalog.GetNode(entry.Leader).GetPenalty(w.Avoided); entry.Leader != preferredLeader {
+		next.penalty = w.Catalog.GetNode(entry.Leader).GetPenalty(w.Avoided)
+		if admission.GetPeerLoad(ctx, entry.Leader).IsBehind() {
+			next.penalty = max(next.penalty, avoidance.Slow)
+		}
+		if entry.Leader != preferredLeader {
 			next.rank = rand.Uint32() | 1
 		}
 		candidates = append(candidates, next)

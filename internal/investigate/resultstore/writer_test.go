@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/ingest"
@@ -109,6 +110,16 @@ func TestWriterLeavesAShardThatDoesNotAnswer(t *testing.T) {
 		time.Sleep(preferenceDuration)
 		expectWrite(minHedgeDelay, selfID, 1)
 	})
+}
+
+func TestWriterAvoidsALeaderThatIsBehind(t *testing.T) {
+	w, controller := newTestWriter(t, nil), admission.NewController(admission.Options{})
+	controller.SetPeerLoads(admission.EncodeLoads(map[model.NodeID]admission.Load{selfID: {Cause: admission.NotBehind + 1}}))
+	ctx, request := controller.Start(t.Context(), admission.Investigation, "tenant")
+	defer request.Finish()
+	if shards := w.selectShards(ctx, 6); shards[5].Leader != selfID {
+		t.Errorf("the last of one shard for each node has leader=%s, expected this node", shards[5].Leader)
+	}
 }
 
 func TestWriterFindsTheOnlyLeaderThatCommits(t *testing.T) {
