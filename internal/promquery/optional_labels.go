@@ -27,8 +27,6 @@ type scope struct {
 	labels []labels.Label // Sorted by name.
 }
 
-var emptyScope = &scope{}
-
 func translateScope(data []byte) *scope {
 	origin := block.ParseOrigin(block.AppendOriginScope(block.AppendOriginResource(nil, "", nil, nil), data, nil))
 	attributes := slices.Concat(origin.ScopeAttributes, []block.Attribute{

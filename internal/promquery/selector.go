@@ -154,11 +154,11 @@ func (s *selector) selectFamily(encodedSeries []byte) *selectedFamily {
 	for _, matcher := range s.matchers {
 		if metricFamily.canTargetHave(matcher.Name) {
 			metricFamily.targetMatchers = append(metricFamily.targetMatchers, matcher)
-		} else if metricFamily.family.isOptionalLabel(matcher.Name) {
+		} else if metricFamily.isOptionalLabel(matcher.Name) {
 			metricFamily.optionalMatchers = append(metricFamily.optionalMatchers, matcher)
 		}
 	}
-	metricFamily.listsOptionalLabel = metricFamily.family.isOptionalLabel(s.labelName)
+	metricFamily.listsOptionalLabel = metricFamily.isOptionalLabel(s.labelName)
 	metricFamily.needsRequiredValue = s.required != nil && metricFamily.family != targetInfoFamily &&
 		findLabel(metricFamily.labels, s.required.Name) == ""
 	return metricFamily

@@ -95,7 +95,6 @@ type mixedCluster struct {
 	store        *client.Client
 	batches      [][]client.Batch // By senderKinds.
 	commitTokens []string
-	pushedCount  int64 // Of the records of pushedService.
 	// pinnedReads has the responses under each snapshot, and issuers the executable of the node that created it.
 	pinnedReads map[string][]read
 	issuers     map[string]string
