@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/client"
@@ -29,6 +31,7 @@ type catalogBenchmark struct {
 	content  catalogContent
 	proposer *catalogProposer
 	cluster  *localCluster
+	lineTime time.Time // Of the newest line of sendLines.
 }
 
 // catalogProbe is an operation that is repeated throughout the measurement.
@@ -99,6 +102,9 @@ func (b *catalogBenchmark) measure(ctx context.Context) error {
 		return err
 	}
 	if err := b.checkContent(ctx, fileCount); err != nil {
+		return err
+	}
+	if err := b.sendLines(ctx); err != nil {
 		return err
 	}
 	log.Printf("measuring for %s", b.duration)
@@ -211,6 +217,12 @@ func (b *catalogBenchmark) listProbes() []catalogProbe {
 			return b.planQuery(ctx, catalogFirstArchivedDay+
 				catalogStoredDayPeriod*rand.IntN((catalogRetentionDays-catalogUnarchivedDays)/catalogStoredDayPeriod))
 		})},
+		{"The newest 100 lines of 15 minutes", 200 * time.Millisecond, timeOperation(func(ctx context.Context) error {
+			return b.listNewestLines(ctx, b.lineTime.Add(-15*time.Minute))
+		})},
+		{"The newest 100 lines of 13 months", 200 * time.Millisecond, timeOperation(func(ctx context.Context) error {
+			return b.listNewestLines(ctx, time.Time{})
+		})},
 		{"GET /metrics", 3 * time.Second, timeOperation(func(ctx context.Context) error {
 			_, err := b.cluster.client.Call(ctx, http.MethodGet, "/metrics", nil, nil)
 			return err
@@ -258,6 +270,45 @@ func (b *catalogBenchmark) planQuery(ctx context.Context, ageDays int) error {
 	})
 	if err == nil && count != 0 {
 		return fmt.Errorf("the query at start=%s counts %d records, expected 0", start, count)
+	}
+	return err
+}
+
+const (
+	// catalogLineService is within the service range of some parts of each day.
+	catalogLineService = "service-0002"
+	catalogLineCount   = 100
+)
+
+// sendLines stores the only records that exist, twice as many as listNewestLines reads.
+func (b *catalogBenchmark) sendLines(ctx context.Context) error {
+	b.lineTime = time.Now()
+	logs := plog.NewLogs()
+	resource := logs.ResourceLogs().AppendEmpty()
+	resource.Resource().Attributes().PutStr("service.name", catalogLineService)
+	records := resource.ScopeLogs().AppendEmpty().LogRecords()
+	for index := range 2 * catalogLineCount {
+		record := records.AppendEmpty()
+		record.SetTimestamp(pcommon.NewTimestampFromTime(b.lineTime.Add(-time.Duration(index) * time.Millisecond)))
+		record.Body().SetStr(fmt.Sprint("line ", index))
+	}
+	body, _ := new(plog.ProtoMarshaler).MarshalLogs(logs) // It never fails.
+	acknowledgement, err := b.cluster.client.SendBatch(ctx,
+		client.Batch{StreamKey: client.StreamKey{Signal: client.Logs}, Payload: client.Payload{Body: body}})
+	if err == nil {
+		_, err = b.cluster.client.CreateSnapshot(ctx, acknowledgement.CommitToken)
+	}
+	return err
+}
+
+// listNewestLines reads the newest lines of one service from start on, which can be zero.
+func (b *catalogBenchmark) listNewestLines(ctx context.Context, start time.Time) error {
+	result, err := b.cluster.client.Query(ctx, client.QueryRequest{
+		Signal: client.Logs, Start: start, Order: "desc", Limit: catalogLineCount,
+		Filter: []client.Filter{{Field: "service", Op: "=", Value: catalogLineService}},
+	})
+	if err == nil && len(result.Rows) != catalogLineCount {
+		return fmt.Errorf("the query has row_count=%d, expected %d", len(result.Rows), catalogLineCount)
 	}
 	return err
 }

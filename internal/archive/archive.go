@@ -212,17 +212,22 @@ func (a *Archive) ListParts(ctx context.Context, manifest *catalog.Part) ([]cata
 	})
 }
 
-// ExpandManifests replaces plan.Manifests by those of their parts that match selector.
-func (a *Archive) ExpandManifests(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
+// ExpandManifests replaces plan.Manifests by their selected parts. It fails if those exceed the memory of one request.
+func (a *Archive) ExpandManifests(
+	ctx context.Context, plan *catalog.Plan, isSelected func(manifest, listed *catalog.Part) bool,
+) error {
+	memory := admission.NewWorkingAccount(ctx)
+	defer memory.Close()
 	partsByManifest := make([][]catalog.PlannedPart, len(plan.Manifests))
 	err := admission.ForEach(ctx, len(partsByManifest), requestConcurrency, func(ctx context.Context, index int) error {
 		parts, err := a.ListParts(ctx, plan.Manifests[index])
 		for partIndex := range parts {
-			if part := &parts[partIndex]; selector.Matches(part) {
-				partsByManifest[index] = append(partsByManifest[index], catalog.PlannedPart{Part: part})
+			if part := &parts[partIndex]; isSelected(plan.Manifests[index], part) {
+				// A pointer into parts would retain all entries of the file.
+				partsByManifest[index] = append(partsByManifest[index], catalog.PlannedPart{Part: new(*part)})
 			}
 		}
-		return err
+		return cmp.Or(err, memory.Reserve(int64(len(partsByManifest[index]))*catalog.EntryBytes))
 	})
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -141,7 +142,9 @@ func listPlannedParts(
 ) []catalog.PlannedPart {
 	plan, err := archive.options.Catalog.State().BuildPlan(epoch, selector)
 	requireSuccess(t, err)
-	requireSuccess(t, archive.ExpandManifests(t.Context(), &plan, selector))
+	requireSuccess(t, archive.ExpandManifests(t.Context(), &plan, func(_, listed *catalog.Part) bool {
+		return selector.Matches(listed)
+	}))
 	return plan.Parts
 }
 
@@ -267,6 +270,23 @@ func TestLongPinsDelayNoArchivingAndKeepTheirRows(t *testing.T) {
 			if expected := (index + 1) * minPartCount; len(parts) != expected {
 				t.Errorf("version=%d: pin_index=%d has part_count=%d, expected %d", version, index, len(parts), expected)
 			}
+		}
+	}
+}
+
+func TestExpansionBeyondTheMemoryOfARequestFails(t *testing.T) {
+	listed := catalog.Part{Segments: []model.Segment{{Tenant: testTenant}}}
+	m := newMemoryCluster(t)
+	archive := New(Options{Catalog: m, Store: m})
+	manifest, err := archive.writeManifest(t.Context(), slices.Repeat([]*catalog.Part{&listed}, MaxListedParts))
+	requireSuccess(t, err)
+	ctx, request := admission.NewController(admission.Options{MemoryBytes: 64 << 20}).Start(t.Context(), admission.Read, testTenant)
+	defer request.Finish()
+	for manifestCount, isRefused := range map[int]bool{1: false, 64: true} {
+		plan := catalog.Plan{Manifests: slices.Repeat([]*catalog.Part{&manifest}, manifestCount)}
+		err := archive.ExpandManifests(ctx, &plan, func(_, _ *catalog.Part) bool { return true })
+		if model.HasCode(err, model.CodeInvalidArgument) != isRefused {
+			t.Errorf("manifest_count=%d: error=%v, expected is_refused=%t", manifestCount, err, isRefused)
 		}
 	}
 }

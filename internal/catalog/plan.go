@@ -33,6 +33,9 @@ func (s *Selector) Matches(part *Part) bool {
 	return false
 }
 
+// EntryBytes is about the memory of a Part with one segment and one location.
+const EntryBytes = 512
+
 // MinPlanLifetime is the least time for which the files of a Plan of a pinned epoch exist without a Command.Hold.
 const MinPlanLifetime = RecentEpochLifetime / 2
 
@@ -74,7 +77,7 @@ func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 		return Plan{}, errSnapshotGone
 	}
 	plan := Plan{Layout: s.selectLayout(selector.Tenant, epoch)}
-	for part := range s.parts.selectByTime(selector.Times) {
+	addPart := func(part *Part) {
 		switch {
 		case !isVisible(part, epoch, plan.Layout.Epoch) || !selector.Matches(part):
 		case part.Kind == Manifest:
@@ -83,7 +86,15 @@ func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 			plan.Parts = append(plan.Parts, PlannedPart{Part: part, IsPartial: epoch.Number < part.AllRowsEpoch})
 		}
 	}
+	if selector.Limit.MaxPartCount > 0 && !selector.Limit.FollowsLookup {
+		s.parts.visitFirstParts(&plan, &selector, addPart)
+	} else {
+		for part := range s.parts.selectByTime(selector.Times) {
+			addPart(part)
+		}
+	}
 	plan.SortParts()
+	selector.Times = plan.GetTimes(&selector)
 	for _, shard := range s.shards {
 		if shard.FlushedIndex < epoch.Cuts.GetIndex(shard.ID) && epoch.canHaveUnflushedRows(shard.ID, &selector) &&
 			!shard.lacksUnflushedRows(selector.Tenant, epoch.Cuts.GetIndex(shard.ID)) {

@@ -242,6 +242,7 @@ type Selector struct {
 	Services []string // Sorted. Empty selects all.
 	// A selected row has one of TraceIDs, if there are any, and a body with all of Substrings. Only a lookup index uses them.
 	TraceIDs, Substrings [][]byte
+	Limit                PlanLimit `cbor:"-"` // Only a plan uses it.
 }
 
 // PlannedPart is a part, and the rows of it that an epoch includes.
@@ -260,6 +261,8 @@ type Plan struct {
 	// Layout has these files. While the epoch is pinned, they exist for at least MinPlanLifetime, and then
 	// for as long as Command.Hold renews the layout.
 	Layout Layout
+	// RemainingTimes are those of the selector that its Limit has excluded.
+	RemainingTimes model.TimeRange
 }
 
 // Garbage is a copy that no reader can need.

@@ -47,7 +47,7 @@ type Bucket interface {
 // Archive is the part of archive.Archive that an Index uses.
 type Archive interface {
 	ListParts(ctx context.Context, manifest *catalog.Part) ([]catalog.Part, error)
-	ExpandManifests(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error
+	ExpandManifests(ctx context.Context, plan *catalog.Plan, isSelected func(manifest, listed *catalog.Part) bool) error
 }
 
 // Options configures an Index.
@@ -86,32 +86,27 @@ func New(options Options) *Index {
 // ClearCaches empties the cache.
 func (x *Index) ClearCaches() { x.cache.Clear() }
 
-// CompletePlan is Archive.ExpandManifests, but omits the parts that lack the trace IDs or substrings of selector.
+// CompletePlan is Archive.ExpandManifests, but omits the parts that lack the trace IDs or substrings of selector, and
+// applies selector.Limit to the others.
 func (x *Index) CompletePlan(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
-	if current, minutes := x.searchPlan(ctx, plan, &selector); current != nil {
-		isExcluded := func(entry *catalog.Part) bool { return !minutes.overlaps(getMinutes(entry)) }
+	current, minutes := x.searchPlan(ctx, plan, &selector)
+	isExcluded := func(entry *catalog.Part) bool { return !minutes.overlaps(getMinutes(entry)) }
+	isCovered := func(entry *catalog.Part) bool { return current != nil && current.covers(entry) }
+	if current != nil {
 		plan.Parts = slices.DeleteFunc(plan.Parts, func(planned catalog.PlannedPart) bool {
-			return isExcluded(planned.Part) && current.covers(planned.Part)
+			return isExcluded(planned.Part) && isCovered(planned.Part)
 		})
-		var covered catalog.Plan
 		plan.Manifests = slices.DeleteFunc(plan.Manifests, func(manifest *catalog.Part) bool {
-			if current.covers(manifest) && !isExcluded(manifest) {
-				covered.Manifests = append(covered.Manifests, manifest)
-			}
-			return current.covers(manifest)
+			return isExcluded(manifest) && isCovered(manifest)
 		})
-		if err := x.options.Archive.ExpandManifests(ctx, &covered, selector); err != nil {
-			return err
-		}
-		plan.Parts = append(plan.Parts, slices.DeleteFunc(covered.Parts, func(planned catalog.PlannedPart) bool {
-			return isExcluded(planned.Part)
-		})...)
-		plan.SortParts()
 	}
-	if len(plan.Manifests) == 0 {
+	if plan.ApplyLimit(&selector); len(plan.Manifests) == 0 {
 		return nil
 	}
-	return x.options.Archive.ExpandManifests(ctx, plan, selector)
+	selector.Times = plan.GetTimes(&selector)
+	return x.options.Archive.ExpandManifests(ctx, plan, func(manifest, listed *catalog.Part) bool {
+		return selector.Matches(listed) && (!isCovered(manifest) || !isExcluded(listed))
+	})
 }
 
 // isWorthSearching reports whether the filters of the parts of plan take longer to read than the index.

@@ -31,31 +31,51 @@ func (c *coordinator) listGroups(
 func (c *coordinator) aggregateRows(
 	ctx context.Context, times model.TimeRange, retainedPage kernel.Page, use func(*scan.Table),
 ) error {
-	units, release, err := c.planUnits(ctx, times)
-	defer release()
-	if err != nil {
-		return err
-	}
-	table, ranges, err := c.aggregateCounts(ctx, units, times, retainedPage)
-	if err != nil {
-		return err
-	}
-	partials, err := c.fetchPartials(ctx, dispatch.Task{
-		Kind: dispatch.KindAggregate, Units: dispatch.SelectUnits(units, ranges), Ranges: ranges, Page: retainedPage,
-	})
-	if err != nil {
-		return err
-	}
-	return admission.Run(ctx, func(ctx context.Context) error {
-		for _, partial := range partials {
-			if err := cmp.Or(table.MergePartial(partial), admission.Yield(ctx)); err != nil {
+	var table *scan.Table
+	var ranges []model.TimeRange // Those that no step has read.
+	return c.visitSteps(ctx, times, kernel.Page{}, func(step *dispatch.Plan) (err error) {
+		if table == nil {
+			if table, ranges, err = c.aggregateCounts(ctx, step, times, retainedPage); err != nil {
 				return err
 			}
 		}
-		use(table)
-		table.Release()
-		return nil
+		stepRanges := intersectRanges(ranges, step.Times)
+		if ranges, step.RemainingTimes = intersectRanges(ranges, step.RemainingTimes), (model.TimeRange{}); len(ranges) > 0 {
+			step.RemainingTimes = ranges[0].Union(ranges[len(ranges)-1])
+		}
+		reader := *c // The partials of a step are not needed after it.
+		reader.memory = admission.NewAccount(ctx)
+		defer reader.memory.Close()
+		partials, err := reader.fetchPartials(ctx, dispatch.Task{
+			Kind: dispatch.KindAggregate, Units: dispatch.SelectUnits(step.Units, stepRanges), Ranges: stepRanges,
+			Page: retainedPage,
+		})
+		if err != nil {
+			return err
+		}
+		return admission.Run(ctx, func(ctx context.Context) error {
+			for _, partial := range partials {
+				if err := cmp.Or(table.MergePartial(partial), admission.Yield(ctx)); err != nil {
+					return err
+				}
+			}
+			if len(ranges) == 0 {
+				use(table)
+				table.Release()
+			}
+			return nil
+		})
 	})
+}
+
+// intersectRanges returns the nonempty intersections of times with the sorted and disjoint ranges.
+func intersectRanges(ranges []model.TimeRange, times model.TimeRange) (intersections []model.TimeRange) {
+	for _, current := range ranges {
+		if current.Overlaps(times) {
+			intersections = append(intersections, current.Intersect(times))
+		}
+	}
+	return intersections
 }
 
 // fetchPartials returns the partial result of each node.

@@ -9,7 +9,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/scan"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -32,18 +31,6 @@ func (e *Engine) newCoordinator(ctx context.Context, snapshot catalog.Snapshot, 
 	return &coordinator{
 		engine: e, tenant: snapshot.Tenant, epoch: snapshot.Epoch, program: program, memory: admission.NewAccount(ctx),
 	}
-}
-
-// planUnits is Dispatcher.PlanHeldUnits for the rows of the request in times.
-func (c *coordinator) planUnits(
-	ctx context.Context, times model.TimeRange,
-) (units []dispatch.Unit, release func(), err error) {
-	selector := c.program.BuildSelector(c.tenant, times)
-	if c.afterEpoch != nil {
-		units, err = c.engine.dispatcher.PlanAddedUnits(ctx, c.afterEpoch, c.epoch, selector)
-		return units, func() {}, err
-	}
-	return c.engine.dispatcher.PlanHeldUnits(ctx, c.epoch, selector)
 }
 
 // dispatch is Dispatcher.Dispatch for the tenant and program of the request, whose memory the responses count against.

@@ -128,23 +128,24 @@ func (e *Engine) countPartRows(units []dispatch.Unit, tenant string, signal mode
 func (e *Engine) VisitCounts(
 	ctx context.Context, snapshot catalog.Snapshot, request CountRequest, visit func(service string, counts []Count) error,
 ) (omittedRanges []model.TimeRange, isCounted bool, err error) {
-	units, release, err := e.dispatcher.PlanHeldUnits(ctx, snapshot.Epoch, catalog.Selector{
+	plan, err := e.dispatcher.PlanHeldUnits(ctx, snapshot.Epoch, catalog.Selector{
 		Tenant: snapshot.Tenant, Signals: []model.Signal{request.Signal}, Times: request.Times, Services: request.Services,
+		Limit: catalog.PlanLimit{MaxPartCount: e.getMaxStepPartCount(ctx)},
 	})
-	defer release()
+	defer plan.Release()
 	if err != nil {
 		return nil, false, err
 	}
-	return e.visitUnitCounts(ctx, snapshot, units, request, visit)
+	return e.visitUnitCounts(ctx, snapshot, &plan, request, visit)
 }
 
-// visitUnitCounts is VisitCounts for a request with the given plan.
+// visitUnitCounts is VisitCounts for a request with the given first step of its plan.
 func (e *Engine) visitUnitCounts(
-	ctx context.Context, snapshot catalog.Snapshot, units []dispatch.Unit, request CountRequest,
+	ctx context.Context, snapshot catalog.Snapshot, step *dispatch.Plan, request CountRequest,
 	visit func(service string, counts []Count) error,
 ) (omittedRanges []model.TimeRange, isCounted bool, err error) {
 	if e.countIndex == nil || request.Field == 0 ||
-		e.countPartRows(units, snapshot.Tenant, request.Signal) < e.minIndexedRows {
+		step.RemainingTimes.IsEmpty() && e.countPartRows(step.Units, snapshot.Tenant, request.Signal) < e.minIndexedRows {
 		return nil, false, nil
 	}
 	const maxOmittedRanges = 256 // A scan compares each row with each gap between them.
@@ -158,7 +159,7 @@ func (e *Engine) visitUnitCounts(
 // aggregateCounts returns a table with the rows in times that the CountIndex has counted, which can be none, and the
 // ranges of the others.
 func (c *coordinator) aggregateCounts(
-	ctx context.Context, units []dispatch.Unit, times model.TimeRange, retainedPage kernel.Page,
+	ctx context.Context, firstStep *dispatch.Plan, times model.TimeRange, retainedPage kernel.Page,
 ) (table *scan.Table, omittedRanges []model.TimeRange, err error) {
 	p := c.program
 	request := CountRequest{
@@ -167,7 +168,7 @@ func (c *coordinator) aggregateCounts(
 	}
 	table = scan.NewTable(p, retainedPage, c.memory)
 	snapshot := catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}
-	omittedRanges, isCounted, err := c.engine.visitUnitCounts(ctx, snapshot, units, request,
+	omittedRanges, isCounted, err := c.engine.visitUnitCounts(ctx, snapshot, firstStep, request,
 		func(service string, counts []Count) error {
 			if !p.MatchService(service) {
 				return nil

@@ -53,9 +53,10 @@ type Options struct {
 
 // Engine coordinates queries and executes the tasks of other nodes' queries. It is safe for concurrent use.
 type Engine struct {
-	catalog    Catalog
-	dispatcher *dispatch.Dispatcher
-	executor   *scan.Executor
+	maxStepPartCount int64
+	catalog          Catalog
+	dispatcher       *dispatch.Dispatcher
+	executor         *scan.Executor
 
 	countIndex     CountIndex // Optional.
 	minIndexedRows int64
@@ -73,7 +74,8 @@ func NewEngine(options Options) *Engine {
 	retries := newCounter("retries_total", "Tasks sent to another copy.")
 	scannedRows := newCounter("scanned_rows_total", "Rows that tasks examined.")
 	e := &Engine{
-		catalog: options.Catalog,
+		maxStepPartCount: maxStepPartCount,
+		catalog:          options.Catalog,
 		dispatcher: dispatch.NewDispatcher(dispatch.Options{
 			Transport: options.Transport, Catalog: options.Catalog,
 			HedgeDelay: options.HedgeDelay, RetryTimeout: options.RetryTimeout, Retries: retries,

@@ -17,25 +17,27 @@ import (
 // A limited listing first finds the time of its last row from the filter and time columns alone. Only the blocks
 // with a row up to that time are then read in full.
 
-// narrowToFirstRows returns the times and units that hold the first page.Limit selected rows, and those that tie
-// with the last in time. Rows at the time of page.AfterKey are included without being counted.
+// firstRows locates the first page.Limit selected rows, and those that tie with the last in time.
+type firstRows struct {
+	Times model.TimeRange
+	Units []dispatch.Unit
+	// RowCount is at most page.Limit. Rows at the time of page.AfterKey are included without being counted.
+	RowCount int
+}
+
+// narrowToFirstRows is findFirstRows with a cache.
 func (c *coordinator) narrowToFirstRows(
 	ctx context.Context, times model.TimeRange, units []dispatch.Unit, page kernel.Page,
-) (model.TimeRange, []dispatch.Unit, error) {
-	if times.End-1 == times.Start { // All rows tie, as in the query of one example.
-		return times, units, nil
-	}
-	type firstRows struct {
-		Times model.TimeRange
-		Units []dispatch.Unit
+) (result firstRows, _ error) {
+	if len(units) == 0 {
+		return result, nil
 	}
 	work := dispatch.Task{Kind: dispatch.KindFindFirstTimes, Units: units, Ranges: []model.TimeRange{times}, Page: page}
 	data, err := getResult(ctx, c, &work, func(ctx context.Context) ([]byte, int64, error) {
-		times, units, err := c.findFirstRows(ctx, times, units, page)
-		data := wire.Marshal(firstRows{times, units})
+		first, err := c.findFirstRows(ctx, times, units, page)
+		data := wire.Marshal(first)
 		return data, int64(cap(data)), err
 	})
-	var result firstRows
 	if err == nil {
 		err = wire.Unmarshal(data, &result)
 	}
@@ -49,7 +51,7 @@ func (c *coordinator) narrowToFirstRows(
 	for index := range result.Units {
 		result.Units[index].Archived = entries[result.Units[index].Part]
 	}
-	return result.Times, result.Units, err
+	return result, err
 }
 
 func (c *coordinator) isReadFromObject(unit dispatch.Unit) bool {
@@ -61,7 +63,7 @@ func (c *coordinator) isReadFromObject(unit dispatch.Unit) bool {
 // findFirstRows examines the units in time order, in batches of growing size, until the rest cannot contribute.
 func (c *coordinator) findFirstRows(
 	ctx context.Context, times model.TimeRange, units []dispatch.Unit, page kernel.Page,
-) (model.TimeRange, []dispatch.Unit, error) {
+) (firstRows, error) {
 	const initialBatchSize, batchGrowthFactor = 24, 8
 	slices.SortStableFunc(units, func(a, b dispatch.Unit) int {
 		return cmp.Compare(page.GetFirstRank(a.Times), page.GetFirstRank(b.Times))
@@ -69,7 +71,7 @@ func (c *coordinator) findFirstRows(
 	ranks := scan.NewFirstRanks(page.Limit)
 	var matchedUnits []dispatch.Unit
 	var matches []scan.BlockMatch
-	isFirstColdUnit := true
+	isFirstColdUnit, rowCount := true, 0
 	for batchSize := max(initialBatchSize, len(c.epoch.Cuts)); len(units) > 0; batchSize *= batchGrowthFactor {
 		batch := units[:min(batchSize, len(units))]
 		// Rows on disks can fill the page, which then does not depend on the object store.
@@ -79,7 +81,7 @@ func (c *coordinator) findFirstRows(
 		responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindFindFirstTimes, Units: batch,
 			Ranges: []model.TimeRange{times}, Page: page})
 		if err != nil {
-			return times, nil, err
+			return firstRows{}, err
 		}
 		for _, response := range responses {
 			reader := wire.NewReader(response.Payload)
@@ -93,11 +95,11 @@ func (c *coordinator) findFirstRows(
 				})
 			}
 			if err := reader.Err(); err != nil {
-				return times, nil, err
+				return firstRows{}, err
 			}
 			matchedUnits = append(matchedUnits, response.Units...)
 		}
-		ranks.List()
+		rowCount = len(ranks.List())
 		times = page.RestrictRanks(times, math.MinInt64, ranks.GetLast())
 		units = dispatch.SelectUnits(units[len(batch):], []model.TimeRange{times})
 	}
@@ -114,5 +116,5 @@ func (c *coordinator) findFirstRows(
 			matchedUnits[index].Blocks = nil // The chunks of a log range differ between replicas.
 		}
 	}
-	return page.RestrictRanks(times, firstRank, ranks.GetLast()), matchedUnits, nil
+	return firstRows{page.RestrictRanks(times, firstRank, ranks.GetLast()), matchedUnits, rowCount}, nil
 }

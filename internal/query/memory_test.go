@@ -172,12 +172,14 @@ func TestCachedFirstRowsUseTheEntriesOfTheCurrentPlan(t *testing.T) {
 	}
 	reader := engine.newCoordinator(t.Context(), snapshot, program)
 	for _, isArchived := range []bool{false, true} {
-		units, release, _ := reader.planUnits(t.Context(), model.AllTime)
-		release()
+		step, _ := reader.newStepPlanner(t.Context(), kernel.Page{}).planStep(t.Context(), model.AllTime)
+		step.Release()
+		units := step.Units
 		for index := 0; isArchived && index < len(units); index++ {
 			units[index].Archived = c.state.GetPart(units[index].Part)
 		}
-		_, units, err = reader.narrowToFirstRows(t.Context(), model.AllTime, units, kernel.Page{Limit: 100})
+		first, err := reader.narrowToFirstRows(t.Context(), model.AllTime, units, kernel.Page{Limit: 100})
+		units = first.Units
 		lacksEntry := func(unit dispatch.Unit) bool { return unit.Archived == nil }
 		if err != nil || len(units) == 0 || isArchived && slices.ContainsFunc(units, lacksEntry) {
 			t.Errorf("is_archived=%t: units=%v err=%v, expected the entries of the plan", isArchived, units, err)

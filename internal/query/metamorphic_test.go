@@ -37,6 +37,9 @@ func TestResultsAreIndependentOfSchedule(t *testing.T) {
 				CacheBytes: pickOne[int64](random, 1<<16, 1<<28),
 				HedgeDelay: pickOne(random, time.Microsecond, time.Second),
 			})
+			for _, node := range c.nodes {
+				node.engine.maxStepPartCount = pickOne[int64](random, 1, 3, maxStepPartCount)
+			}
 			var current sealedRows
 			var history []sealedRows
 			for step := range int64(stepCount) {

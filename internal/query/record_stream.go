@@ -121,43 +121,48 @@ func (s *recordStream) startSlices(
 	ctx context.Context, group *admission.Group, times model.TimeRange, remainingCount int,
 	pendingSlices chan<- *timeSlice,
 ) error {
-	for isFirst := true; remainingCount > 0; isFirst = false {
+	c := s.engine.newCoordinator(ctx, s.snapshot, s.program)
+	defer c.memory.Close()
+	planner := c.newStepPlanner(ctx, kernel.Page{Limit: remainingCount, Descending: s.isDescending})
+	for isFirst := true; remainingCount > 0 && !times.IsEmpty(); {
 		rowLimit := min(getSliceRows(ctx, int(s.meanRecordBytes.Load())), remainingCount)
-		first := kernel.Page{Limit: rowLimit, Descending: s.isDescending}
-		slice := &timeSlice{first: first, isRead: make(chan struct{})}
-		var units []dispatch.Unit
-		var release func()
-		err := s.withCoordinator(ctx, func(c *coordinator) error {
-			plannedUnits, releasePlanned, err := c.planUnits(ctx, times)
-			release = releasePlanned
-			if err != nil {
-				return err
-			}
-			return readWithinMemory(ctx, &first.Limit, !isFirst, s.releaseFreeBuffers, func() (err error) {
-				c.memory.ReleaseAll()
-				slice.first = first
-				slice.times, units, err = c.findFirstRows(ctx, times, plannedUnits, first)
+		page := kernel.Page{Limit: rowLimit, Descending: s.isDescending}
+		var first firstRows
+		step, err := planner.planStep(ctx, times)
+		if err == nil {
+			err = readWithinMemory(ctx, &page.Limit, !isFirst, s.releaseFreeBuffers, func() (err error) {
+				defer c.memory.ReleaseAll()
+				first, err = c.findFirstRows(ctx, step.Times, step.Units, page)
 				return err
 			})
-		})
-		if err != nil || len(units) == 0 {
-			release()
+		}
+		if first.RowCount < page.Limit {
+			planner.growSteps(ctx)
+		}
+		if err != nil {
+			step.Release()
 			return err
 		}
+		if len(first.Units) == 0 {
+			step.Release()
+			times = step.RemainingTimes
+			continue
+		}
+		slice := &timeSlice{times: first.Times, first: page, isRead: make(chan struct{})}
 		s.mutex.Lock()
 		s.unvisitedSlices = append(s.unvisitedSlices, slice)
 		s.mutex.Unlock()
 		select {
 		case pendingSlices <- slice:
 		case <-ctx.Done():
-			release()
+			step.Release()
 			return ctx.Err()
 		}
 		group.Go(func() error {
-			defer release()
-			return s.readSlice(ctx, slice, units)
+			defer step.Release()
+			return s.readSlice(ctx, slice, first.Units)
 		})
-		remainingCount -= first.Limit
+		isFirst, remainingCount = false, remainingCount-first.RowCount
 		if s.isDescending {
 			times.End = slice.times.Start
 		} else {

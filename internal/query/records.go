@@ -51,16 +51,24 @@ func (c *coordinator) fetchRecords(
 	if c.distinctSpans != nil {
 		return c.fetchDistinctRecords(ctx, times, page)
 	}
-	units, release, err := c.planUnits(ctx, times)
-	defer release()
-	if err != nil {
-		return nil, err
+	err = c.visitFirstRows(ctx, times, page, func(first firstRows, stepPage kernel.Page) error {
+		stepRecords, err := c.fetchStepRecords(ctx, first, stepPage)
+		records = append(records, stepRecords...)
+		return err
+	})
+	return records, err
+}
+
+// fetchStepRecords is fetchRecords for one step of the plan.
+func (c *coordinator) fetchStepRecords(
+	ctx context.Context, first firstRows, page kernel.Page,
+) (records []kernel.Record, err error) {
+	if len(first.Units) == 0 {
+		return nil, nil
 	}
-	times, units, err = c.narrowToFirstRows(ctx, times, units, page)
-	if err != nil || len(units) == 0 {
-		return nil, err
+	work := dispatch.Task{
+		Kind: dispatch.KindListRecords, Units: first.Units, Ranges: []model.TimeRange{first.Times}, Page: page,
 	}
-	work := dispatch.Task{Kind: dispatch.KindListRecords, Units: units, Ranges: []model.TimeRange{times}, Page: page}
 	if page.Limit > scan.MaxCachedRecords {
 		return c.mergeRecords(ctx, work)
 	}

@@ -108,12 +108,12 @@ func (c *coordinator) selectReplicas(ctx context.Context, times model.TimeRange)
 	snapshot := catalog.Snapshot{Tenant: c.tenant, Epoch: c.epoch}
 	c = c.engine.newCoordinator(ctx, snapshot, program)
 	defer c.memory.Close()
-	units, release, err := c.planUnits(ctx, request.Times)
-	defer release()
+	plan, err := c.engine.dispatcher.PlanHeldUnits(ctx, c.epoch, program.BuildSelector(c.tenant, request.Times))
+	defer plan.Release()
 	if err != nil {
 		return nil, err
 	}
-	work := dispatch.Task{Kind: dispatch.KindScan, Units: units, Ranges: []model.TimeRange{request.Times}}
+	work := dispatch.Task{Kind: dispatch.KindScan, Units: plan.Units, Ranges: []model.TimeRange{request.Times}}
 	return getResult(ctx, c, &work, func(ctx context.Context) (*scan.ReplicaSelection, int64, error) {
 		copies := replicaTimes{memory: admission.NewAccount(ctx), series: map[scan.ReplicaSeries][]uint32{}}
 		defer copies.memory.Close()

@@ -40,8 +40,8 @@ func (e *Engine) IdentifyRows(
 	const keyBytes = 64
 	key := rowsIDKey{c.tenant, c.epoch.Number, signal, xxh3.Hash128(wire.Marshal(services)), times}
 	return e.rowsIDs.GetOrCompute(ctx, key, func(ctx context.Context) (RowsID, int64, error) {
-		units, _, err := e.dispatcher.PlanLayout(ctx, c.epoch, c.program.BuildSelector(c.tenant, times))
-		return RowsID{c.tenant, dispatch.HashUnits(units)}, keyBytes, err
+		plan, err := e.dispatcher.PlanUnits(ctx, c.epoch, c.program.BuildSelector(c.tenant, times))
+		return RowsID{c.tenant, dispatch.HashUnits(plan.Units)}, keyBytes, err
 	})
 }
 

@@ -55,22 +55,20 @@ func (e *Engine) ScanReduced(
 	c := e.newCoordinator(ctx, snapshot, program)
 	defer c.memory.Close()
 	c.afterEpoch = request.AfterEpoch
-	times := request.Times
-	units, release, err := c.planUnits(ctx, times)
-	defer release()
-	if err == nil && request.Limit > 0 {
-		times, units, err = c.narrowToFirstRows(ctx, times, units,
-			kernel.Page{Limit: request.Limit, Descending: request.Descending})
-	}
-	if err != nil {
-		return err
-	}
-	c.memory.ReleaseAll()
 	s := &scanSteps{coordinator: c, visit: visit, batchUnits: scanBatchUnits, responseBytes: request.ResponseBytes}
 	if request.ResponseBytes > 0 {
 		s.batchUnits, s.isDivided = 1, true
 	}
-	return s.readUnits(ctx, units, times)
+	page := kernel.Page{Limit: request.Limit, Descending: request.Descending}
+	if page.Limit == 0 {
+		return c.visitSteps(ctx, request.Times, page, func(step *dispatch.Plan) error {
+			return s.readUnits(ctx, step.Units, step.Times)
+		})
+	}
+	return c.visitFirstRows(ctx, request.Times, page, func(first firstRows, _ kernel.Page) error {
+		c.memory.ReleaseAll()
+		return s.readUnits(ctx, first.Units, first.Times)
+	})
 }
 
 // scaleBatch returns the number of units that give responses of about expectedBytes, if unitCount gave responses.

@@ -70,15 +70,15 @@ func (s *scanSteps) readHalves(ctx context.Context, unit dispatch.Unit, times mo
 	whole := []dispatch.Unit{unit}
 	whole[0].Blocks = nil // The cache key of the times has no blocks.
 	stepContext, step, finish := s.startStep(ctx)
-	oldest, _, oldestErr := step.findFirstRows(stepContext, times, whole, kernel.Page{Limit: 1})
-	newest, _, newestErr := step.findFirstRows(stepContext, times, whole, kernel.Page{Limit: 1, Descending: true})
+	oldest, oldestErr := step.findFirstRows(stepContext, times, whole, kernel.Page{Limit: 1})
+	newest, newestErr := step.findFirstRows(stepContext, times, whole, kernel.Page{Limit: 1, Descending: true})
 	finish()
 	if err := cmp.Or(oldestErr, newestErr); err != nil {
 		return err
-	} else if oldest.IsEmpty() || oldest.Start >= newest.End-1 {
+	} else if oldest.Times.IsEmpty() || oldest.Times.Start >= newest.Times.End-1 {
 		return s.readSubsets(ctx, unit, times, refusal)
 	}
-	middle := oldest.Start + int64(uint64(newest.End-oldest.Start)/2)
+	middle := oldest.Times.Start + int64(uint64(newest.Times.End-oldest.Times.Start)/2)
 	if err := s.readUnits(ctx, []dispatch.Unit{unit}, model.TimeRange{Start: times.Start, End: middle}); err != nil {
 		return err
 	}

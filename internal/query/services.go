@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
+	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -22,22 +23,23 @@ func (e *Engine) ListServices(
 	}
 	c := e.newCoordinator(ctx, snapshot, program)
 	defer c.memory.Close()
-	units, release, err := c.planUnits(ctx, times)
-	defer release()
-	if err != nil {
-		return nil, err
-	}
-	responses, err := c.dispatch(ctx, dispatch.Task{Kind: dispatch.KindListServices, Units: units,
-		Ranges: []model.TimeRange{times}})
-	for _, response := range responses {
-		reader := wire.NewReader(response.Payload)
-		for len(reader.Remaining()) > 0 {
-			services = append(services, reader.ReadString())
+	err = c.visitSteps(ctx, times, kernel.Page{}, func(step *dispatch.Plan) error {
+		defer c.memory.ReleaseAll()
+		responses, err := c.dispatch(ctx, dispatch.Task{
+			Kind: dispatch.KindListServices, Units: step.Units, Ranges: []model.TimeRange{step.Times},
+		})
+		for _, response := range responses {
+			reader := wire.NewReader(response.Payload)
+			for len(reader.Remaining()) > 0 {
+				services = append(services, reader.ReadString())
+			}
+			if err := reader.Err(); err != nil {
+				return err
+			}
 		}
-		if err := reader.Err(); err != nil {
-			return nil, err
-		}
-	}
-	slices.Sort(services)
-	return slices.Compact(services), err
+		slices.Sort(services)
+		services = slices.Compact(services)
+		return err
+	})
+	return services, err
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -21,16 +22,53 @@ type LayoutHolder interface {
 	HoldLayout(catalog.Layout) (release func())
 }
 
-// PlanHeldUnits returns the units that hold the selected rows of the snapshot, and keeps their files for a read of any
-// duration. The caller must call release, also after an error.
-func (d *Dispatcher) PlanHeldUnits(
-	ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector,
-) (units []Unit, release func(), err error) {
-	units, layout, err := d.PlanLayout(ctx, epoch, selector)
-	if len(units) > 0 {
-		return units, d.HoldLayout(layout), nil
+const (
+	// unitBytes is the memory of a Unit with its copies in the tasks of a read.
+	unitBytes = 256
+	// MaxUnitBytes adds Unit.Archived, which the tasks encode too.
+	MaxUnitBytes = unitBytes + 2*catalog.EntryBytes
+	// maxUnrefusedBytes lets a read with a short plan reach its own handling of a lack of memory, which can wait.
+	maxUnrefusedBytes = 256 << 10
+)
+
+// Plan has the units that hold the selected rows of Times.
+type Plan struct {
+	Units []Unit
+	// RemainingTimes are those of the selector that its Limit has excluded, and Times the others.
+	Times, RemainingTimes model.TimeRange
+
+	layout        catalog.Layout
+	memory        *admission.Account
+	releaseLayout func()
+}
+
+// Release ends the reservations of PlanHeldUnits.
+func (p *Plan) Release() {
+	if p.memory != nil {
+		p.memory.Close()
+		p.releaseLayout()
 	}
-	return units, func() {}, err
+}
+
+// PlanHeldUnits is PlanUnits, but reserves the memory of the plan, and keeps its files for a read of any duration. The
+// caller must call Release, also after an error.
+func (d *Dispatcher) PlanHeldUnits(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (Plan, error) {
+	plan, err := d.PlanUnits(ctx, epoch, selector)
+	if len(plan.Units) == 0 {
+		return plan, err
+	}
+	sizeBytes := int64(len(plan.Units)) * unitBytes
+	for index := range plan.Units {
+		if plan.Units[index].Archived != nil {
+			sizeBytes += MaxUnitBytes - unitBytes
+		}
+	}
+	plan.memory, plan.releaseLayout = admission.NewWorkingAccount(ctx), d.HoldLayout(plan.layout)
+	if sizeBytes <= maxUnrefusedBytes {
+		plan.memory.AddAllocated(sizeBytes)
+		return plan, nil
+	}
+	return plan, plan.memory.Reserve(sizeBytes)
 }
 
 // HoldLayout keeps the files of layout, and its epoch open to new plans, until release is called.
@@ -41,15 +79,14 @@ func (d *Dispatcher) HoldLayout(layout catalog.Layout) (release func()) {
 	return func() {}
 }
 
-func (d *Dispatcher) PlanLayout(
-	ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector,
-) ([]Unit, catalog.Layout, error) {
+// PlanUnits returns the units that hold the selected rows of epoch.
+func (d *Dispatcher) PlanUnits(ctx context.Context, epoch *catalog.Epoch, selector catalog.Selector) (Plan, error) {
 	if selector.Times.IsEmpty() {
-		return nil, catalog.Layout{}, nil
+		return Plan{Times: selector.Times}, nil
 	}
 	plan, err := d.options.Catalog.BuildPlan(ctx, epoch, selector)
 	if err != nil {
-		return nil, catalog.Layout{}, err
+		return Plan{}, err
 	}
 	state := d.options.Catalog.State()
 	units := make([]Unit, 0, len(plan.Parts)+len(plan.LogRanges))
@@ -77,5 +114,5 @@ func (d *Dispatcher) PlanLayout(
 		}
 		units = append(units, unit)
 	}
-	return units, plan.Layout, nil
+	return Plan{Units: units, Times: plan.GetTimes(&selector), RemainingTimes: plan.RemainingTimes, layout: plan.Layout}, nil
 }
