@@ -18,8 +18,9 @@ func TestLimitedPlansDivideTheTimesOfAWholePlan(t *testing.T) {
 		length := []time.Duration{time.Second, time.Minute, time.Minute, time.Hour, 2 * model.Day}[random.IntN(5)]
 		times, service := model.TimeRange{Start: end - int64(length), End: end}, string(rune('a'+random.IntN(26)))
 		parts[index] = Part{
-			Kind: Rewritten, Times: times, Locations: []Location{{Tier: model.Cold, Copy: model.CopyID(1<<20 + index)}},
-			Segments: []model.Segment{{Tenant: testTenant, Times: times, FirstService: service, LastService: service, RowCount: 1}},
+			ID: model.PartID(1 + index), Kind: Rewritten, Times: times,
+			Locations: []Location{{Tier: model.Cold, Copy: model.CopyID(1<<20 + index)}},
+			Segments:  []model.Segment{{Tenant: testTenant, Times: times, FirstService: service, LastService: service, RowCount: 1}},
 		}
 		if index%100 == 0 {
 			parts[index].Kind, parts[index].Listed.Files = Manifest, 64

@@ -27,8 +27,8 @@ const (
 	unitBytes = 256
 	// MaxUnitBytes adds Unit.Archived, which the tasks encode too.
 	MaxUnitBytes = unitBytes + 2*catalog.EntryBytes
-	// maxUnrefusedBytes lets a read with a short plan reach its own handling of a lack of memory, which can wait.
-	maxUnrefusedBytes = 256 << 10
+	// maxUnreservedBytes lets a read with a short plan wait for memory without holding any.
+	maxUnreservedBytes = 256 << 10
 )
 
 // Plan has the units that hold the selected rows of Times.
@@ -64,8 +64,7 @@ func (d *Dispatcher) PlanHeldUnits(ctx context.Context, epoch *catalog.Epoch, se
 		}
 	}
 	plan.memory, plan.releaseLayout = admission.NewWorkingAccount(ctx), d.HoldLayout(plan.layout)
-	if sizeBytes <= maxUnrefusedBytes {
-		plan.memory.AddAllocated(sizeBytes)
+	if sizeBytes <= maxUnreservedBytes {
 		return plan, nil
 	}
 	return plan, plan.memory.Reserve(sizeBytes)
