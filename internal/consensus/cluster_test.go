@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/waittest"
@@ -127,8 +126,15 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 func startClusterWithTimeout(t *testing.T, nodeCount int, electionTimeout time.Duration) *testCluster {
 	t.Helper()
 	t.Parallel()
+	return startClusterOnNetwork(t, rpctest.NewNetwork(), nodeCount, electionTimeout)
+}
+
+func startClusterOnNetwork(
+	t *testing.T, network *rpctest.Network, nodeCount int, electionTimeout time.Duration,
+) *testCluster {
+	t.Helper()
 	c := &testCluster{
-		t: t, network: rpctest.NewNetwork(), random: rand.New(rand.NewPCG(1, 1)), electionTimeout: electionTimeout,
+		t: t, network: network, random: rand.New(rand.NewPCG(1, 1)), electionTimeout: electionTimeout,
 		stampDirectory: t.TempDir(), clusterID: rand.Uint64() | 1,
 	}
 	t.Cleanup(c.network.Close)
@@ -164,11 +170,12 @@ func (n *testNode) getStampPath() string {
 }
 
 func (n *testNode) open() (*Host, error) {
-	listener := porttest.Listen(n.cluster.t)
+	listener := n.cluster.network.Listen(n.cluster.t)
 	n.cluster.witnessedPeers.Store(n.peer, true)
 	n.listenAddress.Store(listener.Addr().String())
 	n.transport = rpc.NewTransport(rpc.Options{
 		Self: n.peer, ClusterID: n.cluster.clusterID, Listener: listener, PeerTimeout: 2 * n.cluster.electionTimeout,
+		Dial: n.cluster.network.Dial,
 	})
 	isLost := func(id model.NodeID) bool {
 		_, exists := n.cluster.lostNodes.Load(id)

@@ -10,12 +10,14 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 )
 
-var seedCount = flag.Int("seeds", 3, "number of seeds of TestRandomFaultsLoseNoAcknowledgedEntry")
+var seedCount = flag.Int("seeds", 4, "number of seeds of TestRandomFaultsLoseNoAcknowledgedEntry")
 
 type acknowledgement struct {
 	group GroupID
@@ -28,53 +30,59 @@ func TestRandomFaultsLoseNoAcknowledgedEntry(t *testing.T) { runRandomFaults(t, 
 func TestRandomFaultsOfFiveVotersLoseNoAcknowledgedEntry(t *testing.T) { runRandomFaults(t, 7, 5) }
 
 func runRandomFaults(t *testing.T, nodeCount, voterCount int) {
+	t.Parallel()
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			c := startCluster(t, nodeCount)
-			groups := []GroupID{testGroup, testGroup + 1, testGroup + 2}
-			c.createGroup(groups[1], c.nodes[1:4]...)
-			c.createGroup(groups[2], c.nodes[2:5]...)
-			ctx, stopWriters := context.WithCancel(t.Context())
-			var writers sync.WaitGroup
-			acknowledgements := make([][]acknowledgement, 2*len(groups))
-			for writer := range acknowledgements {
-				writers.Go(func() {
-					for number := 0; admission.Sleep(ctx, 5*time.Millisecond) == nil; number++ {
-						group := groups[writer%len(groups)]
-						data := fmt.Sprint(writer, "/", number, strings.Repeat(".", number%300))
-						if index := c.tryCommit(group, data); index != 0 {
-							acknowledgements[writer] = append(acknowledgements[writer],
-								acknowledgement{group, index, data})
-						}
-					}
-				})
-			}
-			random := rand.New(rand.NewPCG(seed, 0))
-			for range 20 {
-				injectRandomFault(c, random, groups, voterCount)
-			}
-			stopWriters()
-			writers.Wait()
-			for _, group := range groups {
-				c.reconfigure(group, c.nodes[:3]...)
-				c.commit(group, "last")
-				c.waitForEntry(group, "last", c.nodes[:3]...)
-			}
-			for _, writerAcknowledgements := range acknowledgements {
-				for _, expected := range writerAcknowledgements {
-					entries := c.nodes[0].getMachine(expected.group).entries
-					if entries[expected.index-1] != expected.data {
-						t.Errorf("group=%d index=%d has data=%.20q, expected %.20q",
-							expected.group, expected.index, entries[expected.index-1], expected.data)
-					}
-				}
-			}
-			for _, node := range c.nodes {
-				if err := context.Cause(node.host.Load().ctx); err != nil {
-					t.Errorf("node=%s stopped: %v", node.peer.ID, err)
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runRandomFaultsOfSeed(t, seed, nodeCount, voterCount) })
+		})
+	}
+}
+
+func runRandomFaultsOfSeed(t *testing.T, seed uint64, nodeCount, voterCount int) {
+	c := startClusterOnNetwork(t, rpctest.NewMemoryNetwork(), nodeCount, testElectionTimeout)
+	groups := []GroupID{testGroup, testGroup + 1, testGroup + 2}
+	c.createGroup(groups[1], c.nodes[1:4]...)
+	c.createGroup(groups[2], c.nodes[2:5]...)
+	ctx, stopWriters := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	acknowledgements := make([][]acknowledgement, 2*len(groups))
+	for writer := range acknowledgements {
+		writers.Go(func() {
+			for number := 0; admission.Sleep(ctx, 5*time.Millisecond) == nil; number++ {
+				group := groups[writer%len(groups)]
+				data := fmt.Sprint(writer, "/", number, strings.Repeat(".", number%300))
+				if index := c.tryCommit(group, data); index != 0 {
+					acknowledgements[writer] = append(acknowledgements[writer],
+						acknowledgement{group, index, data})
 				}
 			}
 		})
+	}
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range 20 {
+		injectRandomFault(c, random, groups, voterCount)
+	}
+	stopWriters()
+	writers.Wait()
+	for _, group := range groups {
+		c.reconfigure(group, c.nodes[:3]...)
+		c.commit(group, "last")
+		c.waitForEntry(group, "last", c.nodes[:3]...)
+	}
+	for _, writerAcknowledgements := range acknowledgements {
+		for _, expected := range writerAcknowledgements {
+			entries := c.nodes[0].getMachine(expected.group).entries
+			if entries[expected.index-1] != expected.data {
+				t.Errorf("group=%d index=%d has data=%.20q, expected %.20q",
+					expected.group, expected.index, entries[expected.index-1], expected.data)
+			}
+		}
+	}
+	for _, node := range c.nodes {
+		if err := context.Cause(node.host.Load().ctx); err != nil {
+			t.Errorf("node=%s stopped: %v", node.peer.ID, err)
+		}
 	}
 }
 

@@ -5,9 +5,12 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/memnet"
 	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -17,6 +20,10 @@ type link struct{ from, to string }
 // Network is a set of loopback proxies that can cut the links between nodes. Each node advertises the address of its
 // proxy, which identifies the caller by the advertised address in its handshake.
 type Network struct {
+	// Listen and Dial open the sockets of the proxies. The nodes must use them too.
+	Listen func(testing.TB) net.Listener
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -27,14 +34,30 @@ type Network struct {
 
 // NewNetwork returns a Network without nodes.
 func NewNetwork() *Network {
-	n := &Network{cutLinks: map[link]chan struct{}{}}
+	n := &Network{Listen: porttest.Listen, Dial: new(net.Dialer).DialContext, cutLinks: map[link]chan struct{}{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	return n
+}
+
+// NewMemoryNetwork is NewNetwork without sockets, for a testing/synctest bubble.
+func NewMemoryNetwork() *Network {
+	const latency = 100 * time.Microsecond
+	n, host := NewNetwork(), memnet.New(latency).StartHost(netip.MustParseAddr("127.0.0.1"))
+	n.Dial = host.Dial
+	n.Listen = func(t testing.TB) net.Listener {
+		listener, err := host.Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+		return listener
+	}
 	return n
 }
 
 // AddProxy returns the address of a new proxy. It calls getTarget for the node's listening address on each connection.
 func (n *Network) AddProxy(t testing.TB, getTarget func() string) string {
-	listener := porttest.Listen(t)
+	listener := n.Listen(t)
 	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
 	n.goroutines.Go(func() {
 		for {
@@ -97,7 +120,7 @@ func (n *Network) forwardConnection(caller net.Conn, proxyAddress, target string
 	}
 	path := link{from: hello.From.Address, to: proxyAddress}
 	n.waitForLink(ctx, path)
-	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	callee, err := n.Dial(ctx, "tcp", target)
 	if err != nil {
 		return
 	}
