@@ -6,6 +6,7 @@ linters:
     forbidigo:
       forbid:
         - {pattern: '^sync\.Once$', msg: 'it counts a computation that panicked as done; use cache.Lazy'}
+        - {pattern: '^zstd\.DecodeTo$', msg: 'its finalizer crashes a test in virtual time; use wire.Decompress'}
   exclusions:
     presets: [std-error-handling]
     rules: [{path: _test\.go, linters: [forbidigo]}]

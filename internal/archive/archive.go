@@ -50,8 +50,15 @@ type Options struct {
 	WriteBackup func(context.Context) error
 	CacheBytes  int64 // Limit on decoded manifest files. Default 64 MiB.
 	// WarmAge is the age below which a cold part can return to the disks, and so stays in the catalog.
-	WarmAge time.Duration
-	Logger  *slog.Logger
+	WarmAge    time.Duration
+	Logger     *slog.Logger
+	Thresholds Thresholds
+}
+
+// Thresholds select the parts to archive.
+type Thresholds struct {
+	SettleDelay  time.Duration // Default: settleDelay.
+	MinPartCount int           // Of one tenant and day. Default: minPartCount.
 }
 
 // Archive writes, reads and deletes manifest files.
@@ -83,10 +90,10 @@ func (a *Archive) Run(ctx context.Context) {
 
 func (a *Archive) archiveParts(ctx context.Context) error {
 	state := a.options.Catalog.State()
-	leaseTime := state.GetLeaseTime()
-	newestDay := model.FloorTime(state.GetRetentionTime()-int64(max(settleDelay, a.options.WarmAge)), dayNanos)
+	leaseTime, delay := state.GetLeaseTime(), cmp.Or(a.options.Thresholds.SettleDelay, settleDelay)
+	newestDay := model.FloorTime(state.GetRetentionTime()-int64(max(delay, a.options.WarmAge)), dayNanos)
 	candidates := state.ListParts(func(part *catalog.Part) bool {
-		return len(part.Segments) > 0 && part.Times.End <= newestDay && leaseTime-part.CreatedAt > settleDelay
+		return len(part.Segments) > 0 && part.Times.End <= newestDay && leaseTime-part.CreatedAt > delay
 	})
 	partsByGroup := map[catalog.ArchiveGroup][]*catalog.Part{}
 	for _, part := range candidates {
@@ -96,7 +103,7 @@ func (a *Archive) archiveParts(ctx context.Context) error {
 	}
 	var files [][]*catalog.Part
 	for _, parts := range partsByGroup {
-		files = append(files, groupParts(parts)...)
+		files = append(files, groupParts(parts, cmp.Or(a.options.Thresholds.MinPartCount, minPartCount))...)
 	}
 	for _, parts := range files {
 		manifest, err := a.writeManifest(ctx, parts)

@@ -108,8 +108,8 @@ func DescribeManifest(parts []*catalog.Part) catalog.Part {
 }
 
 // groupParts divides parts into the contents of manifest files: consecutive times of one tenant, signal and day.
-// It omits the days with fewer than minPartCount parts.
-func groupParts(parts []*catalog.Part) [][]*catalog.Part {
+// It omits the days with fewer than minDayPartCount parts.
+func groupParts(parts []*catalog.Part, minDayPartCount int) [][]*catalog.Part {
 	compareDays := func(a, b *catalog.Part) int {
 		return cmp.Or(cmp.Compare(a.Segments[0].Tenant, b.Segments[0].Tenant),
 			cmp.Compare(a.Times.Start/dayNanos, b.Times.Start/dayNanos))
@@ -123,7 +123,7 @@ func groupParts(parts []*catalog.Part) [][]*catalog.Part {
 		for first := parts[0]; len(parts) > 0 && compareDays(first, parts[0]) == 0; parts = parts[1:] {
 			day = append(day, parts[0])
 		}
-		if len(day) >= minPartCount {
+		if len(day) >= minDayPartCount {
 			for _, signalParts := range divideBySignal(day) {
 				groups = slices.AppendSeq(groups, slices.Chunk(signalParts, MaxListedParts))
 			}

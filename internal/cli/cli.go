@@ -26,6 +26,11 @@ var releaseVersion string
 func Run(arguments []string, output, errorOutput io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	return Execute(ctx, arguments, Environment{Output: output, ErrorOutput: errorOutput})
+}
+
+// Execute is Run in another environment, until ctx ends.
+func Execute(ctx context.Context, arguments []string, environment Environment) int {
 	root := &cobra.Command{
 		Use:           "epochstore",
 		Short:         "A store for metrics, traces and logs that traces anomalies to evidence-backed causes",
@@ -46,10 +51,11 @@ func Run(arguments []string, output, errorOutput io.Writer) int {
 		newChangesCommand(), newRulesCommand(), newIncidentsCommand(), newOriginsCommand(), newUsageCommand(), newAdminCommand(),
 	)
 	root.SetArgs(arguments)
-	root.SetOut(output)
-	root.SetErr(errorOutput)
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(errorOutput, "epochstore:", err)
+	root.SetIn(environment.Input)
+	root.SetOut(environment.Output)
+	root.SetErr(environment.ErrorOutput)
+	if err := root.ExecuteContext(context.WithValue(ctx, environmentKey{}, environment)); err != nil {
+		fmt.Fprintln(environment.ErrorOutput, "epochstore:", err)
 		return 1
 	}
 	return 0

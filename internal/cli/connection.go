@@ -110,6 +110,7 @@ func (f *connectionFlags) withClient(
 		if options.APIKey == "" {
 			options.GetToken = func(ctx context.Context) (string, error) { return getLoginToken(ctx, options.URLs) }
 		}
+		options.Transport = getEnvironment(command.Context()).Transport
 		connection, err := client.New(options)
 		if err != nil {
 			return err

@@ -57,6 +57,7 @@ func newServerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			options.Thresholds = getEnvironment(command.Context()).Thresholds
 			return node.Run(command.Context(), options)
 		},
 	}

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -21,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
 	"github.com/epochstore/epochstore/internal/ruler/templates"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // ListRuleLabels returns how the rules of tenant set their labels. A file that does not parse is not evaluated, and so
@@ -30,7 +30,7 @@ func ListRuleLabels(files []catalog.RuleFile, tenant string, promQL parser.Parse
 		if file.Tenant != tenant {
 			continue
 		}
-		content, _ := zstd.DecodeTo(nil, file.Content)
+		content, _ := wire.Decompress(file.Content)
 		groups, _ := rulefile.Parse(file.Name, content, file.Language, promQL)
 		for _, group := range groups {
 			for _, rule := range group.Rules {

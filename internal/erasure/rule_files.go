@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // reportRuleFiles records a match in the tenant's rule files. They are not masked, because that would change what alerts.
@@ -19,7 +18,7 @@ func (s *step) reportRuleFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		content, err := zstd.DecodeTo(nil, file.Content)
+		content, err := wire.Decompress(file.Content)
 		if err != nil {
 			return fmt.Errorf("the replacement of rule file name=%q: %w", file.Name, err)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/epochstore/epochstore/internal/api"
+	"github.com/epochstore/epochstore/internal/archive"
 	"github.com/epochstore/epochstore/internal/config"
 )
 
@@ -36,6 +37,14 @@ type Options struct {
 	Config         config.Config
 	Logger         *slog.Logger
 	Platform       Platform
+	Thresholds     Thresholds
+}
+
+// Thresholds let a small test reach the paths that otherwise need hours or a heavy load. They are no settings, and the
+// zero value is the product's behaviour.
+type Thresholds struct {
+	Archive          archive.Thresholds
+	SpreadsAtAnyRate bool // See shard.Options.
 }
 
 func (o *Options) applyDefaults() error {

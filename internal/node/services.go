@@ -103,6 +103,8 @@ func (n *node) createServices() error {
 		Fence:           n.control,
 		IndexCacheBytes: n.getMemoryShare(batchIndexCachePercent),
 		IndexDirectory:  n.directory.getPath(batchIndexDirectoryName),
+
+		SpreadsAtAnyRate: n.options.Thresholds.SpreadsAtAnyRate,
 		// A flush repeats the identity and the summary of each series, so fewer and larger ones cost less.
 		FlushBytes: max(n.getMemoryShare(memtablePercent)/flushesPerMemtableBudget, minFlushBytes),
 	})
@@ -209,6 +211,7 @@ func (n *node) createStorage() (err error) {
 	n.archive = archive.New(archive.Options{
 		Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent),
 		WriteBackup: writeBackup, WarmAge: tiers.Warm, Logger: n.options.Logger,
+		Thresholds: n.options.Thresholds.Archive,
 	})
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const maxTenantGroupCount, maxTenantRuleCount = 5_000, 20_000
@@ -105,7 +106,7 @@ func (s *Service) parseFile(file catalog.RuleFile) (parsed *parsedFile) {
 	parsed = &parsedFile{RuleFile: file}
 	defer admission.RecoverPanic(&parsed.err)
 	var content []byte
-	if content, parsed.err = zstd.DecodeTo(nil, file.Content); parsed.err == nil {
+	if content, parsed.err = wire.Decompress(file.Content); parsed.err == nil {
 		parsed.groups, parsed.err = rulefile.Parse(file.Name, content, file.Language, s.options.PromQL.GetParser())
 	}
 	return parsed
@@ -164,7 +165,7 @@ func (s *Service) GetFile(ctx context.Context, tenant, name string) ([]byte, err
 		return nil, err
 	}
 	if file := set.findFile(name); file != nil {
-		return zstd.DecodeTo(nil, file.Content)
+		return wire.Decompress(file.Content)
 	}
 	return nil, model.Errorf(model.CodeNotFound, "rule file name=%.200q does not exist", name)
 }

@@ -62,6 +62,7 @@ type Options struct {
 	IndexCacheBytes     int64  // Limit on cached batch index files. Default 64 MiB.
 	IndexDirectory      string // For local copies of batch index files. Optional.
 	MaxStreamsPerTenant int    // In the table of one shard. Default 200,000.
+	SpreadsAtAnyRate    bool   // Gives a spread lease to each source with large batches, for tests with a light load.
 	Logger              *slog.Logger
 	Registerer          prometheus.Registerer
 }

@@ -109,9 +109,12 @@ type spreadUsage struct {
 func (r *replica) meterSourceLocked(sourceHash uint64, usage spreadUsage, indexTime int64) (hasLease bool) {
 	meter, remainingTime := r.leader.meters.getMeter(sourceHash), r.table.SpreadLeases[sourceHash]-usage.ReceiveTime
 	minLoad := spreadRateWindow
-	if meter.isOverloaded {
+	switch {
+	case r.manager.options.SpreadsAtAnyRate:
+		minLoad = 0
+	case meter.isOverloaded:
 		minLoad /= overloadedRateDivisor
-	} else if remainingTime > 0 {
+	case remainingTime > 0:
 		minLoad /= 2
 	}
 	meter.load += usage.Load

@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/cli"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/memnet"
 	"github.com/epochstore/epochstore/internal/node"
@@ -162,6 +164,15 @@ func (c *Cluster) NewClient(options client.Options) *client.Client {
 	connection, err := client.New(options)
 	requireSuccess(c.t, err)
 	return connection
+}
+
+// RunCommand executes a command line of epochstore on Host, with input as its standard input.
+func (c *Cluster) RunCommand(input string, arguments ...string) (output, errorOutput string, exitCode int) {
+	var outputBuffer, errorBuffer strings.Builder
+	exitCode = cli.Execute(c.t.Context(), arguments, cli.Environment{
+		Input: strings.NewReader(input), Output: &outputBuffer, ErrorOutput: &errorBuffer, Transport: c.Transport,
+	})
+	return outputBuffer.String(), errorBuffer.String(), exitCode
 }
 
 // logDirectoryVariable names a directory that receives the whole logs, in a subdirectory for each test.

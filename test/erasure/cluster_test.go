@@ -1,10 +1,7 @@
 package erasure_test
 
 import (
-	"bytes"
 	"fmt"
-	"net/http/httptest"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -16,9 +13,10 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
+	"github.com/epochstore/epochstore/internal/archive"
+	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/objsim"
+	"github.com/epochstore/epochstore/internal/simtest"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
@@ -27,6 +25,7 @@ const (
 	// keptCard is in the records that the filter does not select.
 	keptCard      = "4916338506082832"
 	erasedService = "checkout"
+	bucketPath    = "/telemetry"
 	waitTimeout   = 15 * time.Minute
 )
 
@@ -39,31 +38,47 @@ var (
 	}
 )
 
-type testBucket struct{ url, directory string }
-
-func startBucket(t *testing.T) testBucket {
-	directory := t.TempDir()
-	simulator, err := objsim.NewServer(directory, objsim.Faults{})
-	requireSuccess(t, err)
-	server := httptest.NewServer(simulator)
-	t.Cleanup(server.Close)
-	return testBucket{server.URL + "/telemetry", directory}
-}
+func startBucket(t *testing.T) *simtest.Bucket { return simtest.StartBucket(t, objsim.Faults{}) }
 
 type testCluster struct {
-	*devcluster.Cluster
+	*simtest.Cluster
 	*client.Client
-	t         *testing.T
-	directory string
-	bucket    testBucket
-	batches   []client.Batch // That have been acknowledged.
+	t       *testing.T
+	batches []client.Batch // That have been acknowledged.
 }
 
-func startCluster(t *testing.T, bucket testBucket) *testCluster {
-	c := &testCluster{t: t, directory: t.TempDir(), bucket: bucket}
-	c.Cluster, c.Client = devclustertest.Start(t, devcluster.Options{NodeCount: 3, Executable: executable, Directory: c.directory},
-		fmt.Sprintf("object_store: {url: %q, access_key_id: key, secret_access_key: secret, retry_timeout: 4s}\n", bucket.url))
-	return c
+func startCluster(t *testing.T, bucket *simtest.Bucket) *testCluster {
+	return startClusterWithURL(t, bucket, bucket.URL+bucketPath)
+}
+
+// startClusterWithURL gives the nodes no object store if objectStoreURL is empty.
+func startClusterWithURL(t *testing.T, bucket *simtest.Bucket, objectStoreURL string) *testCluster {
+	cluster := simtest.Start(t, simtest.Options{
+		NodeCount: 3, Bucket: bucket,
+		ConfigureNode: func(_ int, options *node.Options) {
+			options.ObjectStoreURL = objectStoreURL
+			options.Thresholds.Archive = archive.Thresholds{SettleDelay: 10 * time.Second, MinPartCount: 1}
+		},
+		Config: "object_store: {access_key_id: key, secret_access_key: secret, retry_timeout: 4s}",
+	})
+	return &testCluster{Cluster: cluster, Client: cluster.Client, t: t}
+}
+
+// listNodeFilesWithSecrets searches the data directories and the logs.
+func (c *testCluster) listNodeFilesWithSecrets() []string {
+	var roots []string
+	for _, member := range c.Nodes {
+		roots = append(roots, member.GetDataDirectory(), member.LogFile)
+	}
+	paths, err := listFilesWithSecrets(roots...)
+	requireSuccess(c.t, err)
+	return paths
+}
+
+func (c *testCluster) listObjectsWithSecrets() []string {
+	paths, err := listFilesWithSecrets(c.Bucket.Directory)
+	requireSuccess(c.t, err)
+	return paths
 }
 
 // encodeRecords returns a record with the values, and one without.
@@ -145,7 +160,7 @@ func (c *testCluster) fillTiers() (rowCount int64) {
 	}
 	requireSuccess(c.t, c.Compact(c.t.Context()))
 	waittest.WaitUntil(c.t, waitTimeout, "the cold parts are in manifest files", func() bool {
-		return *usesRealDelays || hasManifestFile(c.bucket.directory)
+		return hasManifestFile(c.Bucket.Directory)
 	})
 	requireSuccess(c.t, c.BackUpCatalog(c.t.Context()))
 	c.sendRecords(time.Now())
@@ -193,8 +208,8 @@ func (c *testCluster) checkRetriesAreDuplicates(batches []client.Batch) {
 
 func (c *testCluster) checkFiles() {
 	c.t.Helper()
-	if paths, err := listFilesWithSecrets(c.directory, c.bucket.directory); len(paths) > 0 || err != nil {
-		c.t.Errorf("files=%v have a secret, error=%v", paths, err)
+	if paths := append(c.listNodeFilesWithSecrets(), c.listObjectsWithSecrets()...); len(paths) > 0 {
+		c.t.Errorf("files=%v have a secret", paths)
 	}
 }
 
@@ -223,16 +238,13 @@ func (c *testCluster) waitForState(id, state string) client.Erasure {
 
 // runAdmin runs an admin command, and fails the test if the output has a secret.
 func (c *testCluster) runAdmin(input string, arguments ...string) (string, error) {
-	command := exec.CommandContext(c.t.Context(), executable,
+	output, diagnostics, exitCode := c.RunCommand(input,
 		slices.Concat([]string{"admin", "--url", strings.Join(c.ListURLs(), ",")}, arguments)...)
-	var output, diagnostics bytes.Buffer
-	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), &output, &diagnostics
-	err := command.Run()
-	if containsSecret(output.Bytes()) || containsSecret(diagnostics.Bytes()) {
-		c.t.Errorf("the command has printed a secret: %s%s", &output, &diagnostics)
+	if containsSecret([]byte(output + diagnostics)) {
+		c.t.Errorf("the command has printed a secret: %s%s", output, diagnostics)
 	}
-	if err != nil {
-		err = fmt.Errorf("%w: %s", err, &diagnostics)
+	if exitCode != 0 {
+		return output, fmt.Errorf("exit_code=%d: %s", exitCode, diagnostics)
 	}
-	return output.String(), err
+	return output, nil
 }

@@ -36,9 +36,8 @@ func (f systemFaults) writeFile(path string) error {
 	return errors.Join(binary.Write(file, binary.NativeEndian, fields), file.Close())
 }
 
-// buildExecutable builds the epochstore source against a standard library that obeys systemFaults.
+// buildExecutable builds ./cmd/epochstore against a standard library that obeys systemFaults.
 // The product thus needs no test hook, and every clock read, write and fsync in it is affected.
-// Its only change of the product is that each large batch of spreadSource has the load that gets a spread lease.
 func buildExecutable(directory string) (string, error) {
 	output, err := exec.Command("go", "env", "GOROOT").Output()
 	if err != nil {
@@ -78,17 +77,6 @@ func buildExecutable(directory string) (string, error) {
 		}
 		replacements[originalPath] = patchedPath
 	}
-	leasePath, err := filepath.Abs("../../internal/shard/spread_lease.go")
-	if err != nil {
-		return "", err
-	}
-	replacements[leasePath] = filepath.Join(directory, filepath.Base(leasePath))
-	if err := writePatchedFile(leasePath, replacements[leasePath], [][2]string{{
-		"func (b *Batch) getLoad() time.Duration {",
-		fmt.Sprintf("if b.entry.header.Stream.Source == %q { return spreadRateWindow }", spreadSource),
-	}}); err != nil {
-		return "", err
-	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replacements})
 	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "epochstore")
 	if err := os.WriteFile(overlayPath, overlay, 0o600); err != nil {
@@ -96,7 +84,7 @@ func buildExecutable(directory string) (string, error) {
 	}
 	// Without -trimpath, the temporary path of goRoot would be part of the keys of the build cache.
 	build := exec.Command(filepath.Join(goRoot, "bin", "go"), "build", "-trimpath", "-overlay", overlayPath,
-		"-o", executable, "../../cmd/epochstore")
+		"-o", executable, "./cmd/epochstore")
 	build.Env = append(os.Environ(), "GOROOT="+goRoot, "GOTOOLCHAIN=local")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build with overlay=%s: %w\n%s", overlayPath, err, output)

@@ -16,13 +16,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 const (
@@ -118,7 +117,7 @@ func (s *Store[Record]) loadRecord(ctx context.Context, id catalog.AnalysisID, h
 }
 
 func (s *Store[Record]) decodeFile(file []byte) (cached cachedRecord[Record], sizeBytes int64, _ error) {
-	data, err := zstd.DecodeTo(nil, file)
+	data, err := wire.Decompress(file)
 	if err == nil {
 		cached.record, sizeBytes, err = s.options.Decode(data)
 	}
