@@ -20,12 +20,15 @@ const (
 	// idleDuration is one metrics interval and one step of the rollups.
 	idleDuration       = 10 * time.Second
 	sustainedUserCount = 1000
+	// minQuietDuration is the shortest pause from which the CPU time of ingest is estimated.
+	minQuietDuration = time.Second
+	wideCase         = "wide"
 )
 
-// investigationCases lists the values of --cases in their default order. docs/benchmarks.md describes them.
+// investigationCases is the default of --cases, or wideCase is with --wide-faults. docs/benchmarks.md describes them.
 var investigationCases = []string{
-	"first", "own", "service", "default", "idle", "cold", "alone", "shifted", "long", "users", "sustained", "session",
-	"kill",
+	"first", "own", "service", "default", "idle", "cold", "alone", "shifted", "long", "mixed", "symptoms", "users",
+	"sustained", "session", "kill",
 }
 
 // measureCase runs the rounds of one element of investigationCases.
@@ -50,6 +53,14 @@ func (b *mainJob) measureCase(ctx context.Context, name string) error {
 		setRequests(requestServiceOnly, nil)
 	case "default":
 		setRequests(requestDefaultWindows, nil)
+	case "mixed":
+		rounds.drawRequests = func() []plannedRequest {
+			return b.requests.drawMixedRequests(b.requestCount, b.lastRound)
+		}
+	case "symptoms":
+		rounds.drawRequests = func() []plannedRequest { return b.requests.drawUnrelatedSymptoms(b.requestCount) }
+	case wideCase:
+		return b.measureWideFaults(ctx)
 	case "idle":
 		return b.measureIdleUsage(ctx)
 	case "session":
@@ -90,28 +101,41 @@ type roundSeries struct {
 }
 
 func (b *mainJob) measureRounds(ctx context.Context, rounds roundSeries) error {
-	var last round
 	for index := range rounds.count {
-		quietStart := b.monitor.scrapeNodes(ctx, machineMetricsPath, roundScrapeTimeout)
-		if err := admission.Sleep(ctx, b.roundInterval); err != nil {
+		var err error
+		b.lastRound, err = b.measureRound(ctx, rounds, fmt.Sprint(rounds.name, index+1), b.roundInterval)
+		if err != nil {
 			return err
 		}
-		if rounds.emptiesCaches {
-			if err := b.emptyCaches(ctx); err != nil {
-				return fmt.Errorf("empty the caches: %w", err)
-			}
-		}
-		waitForProfiles := b.startProfiles(ctx, b.load.clientOptions, fmt.Sprint(rounds.name, index+1), b.roundInterval)
-		if b.profileDirectory != "" {
-			time.Sleep(300 * time.Millisecond) // The profilers start in this time.
-		}
-		last = b.runRound(ctx, roundOptions{name: rounds.name, requests: rounds.drawRequests(), quietStart: quietStart})
-		waitForProfiles()
 	}
 	if rounds.replaysEvidence {
-		return b.verifyEvidence(ctx, last)
+		return b.verifyEvidence(ctx, b.lastRound)
 	}
 	return nil
+}
+
+// measureRound runs one of rounds after pause.
+func (b *mainJob) measureRound(
+	ctx context.Context, rounds roundSeries, profileName string, pause time.Duration,
+) (round, error) {
+	var quietStart clusterSample
+	if pause >= minQuietDuration {
+		quietStart = b.monitor.scrapeNodes(ctx, machineMetricsPath, roundScrapeTimeout)
+	}
+	if err := admission.Sleep(ctx, pause); err != nil {
+		return round{}, err
+	}
+	if rounds.emptiesCaches {
+		if err := b.emptyCaches(ctx); err != nil {
+			return round{}, fmt.Errorf("empty the caches: %w", err)
+		}
+	}
+	defer b.startProfiles(ctx, b.load.clientOptions, profileName, b.roundInterval)()
+	if b.profileDirectory != "" {
+		time.Sleep(300 * time.Millisecond) // The profilers start in this time.
+	}
+	options := roundOptions{name: rounds.name, requests: rounds.drawRequests(), quietStart: quietStart}
+	return b.runRound(ctx, options), nil
 }
 
 // measureIdleUsage measures ingest and background work, without requests.
@@ -150,9 +174,9 @@ func (b *mainJob) measureSingleRequests(ctx context.Context) error {
 
 func (b *mainJob) measureLongWindows(ctx context.Context) error {
 	for _, length := range b.load.longWindows {
-		if onset := b.load.onset; time.Since(onset) > length*9/10 {
+		if fault := b.load.findFaultBefore(time.Now().Add(-length * 9 / 10)); fault != nil {
 			return fmt.Errorf("the baselines of --long-windows=%s would overlap the incidents, whose onset=%s",
-				length, onset.Format(time.RFC3339))
+				length, fault.start.Format(time.RFC3339))
 		}
 		rounds := roundSeries{
 			name: fmt.Sprint("long, ", length), count: b.repeatCount, emptiesCaches: true,
@@ -179,10 +203,13 @@ func (b *mainJob) measureNodeKills(ctx context.Context) error {
 		for index := range requests {
 			requests[index].Snapshot = snapshot.ID
 		}
-		current := b.runRound(ctx, roundOptions{name: "kill", requests: requests, connection: b.client, afterStart: func() {
+		killNode := func() {
 			time.Sleep(killDelay)
 			b.cluster.Nodes[2*index%len(b.cluster.Nodes)].Kill()
-		}})
+		}
+		current := b.runRound(ctx, roundOptions{
+			name: "kill", requests: requests, connection: b.client, afterStart: killNode,
+		})
 		if err := b.recoverFromKill(ctx); err != nil {
 			return err
 		}
@@ -205,11 +232,19 @@ func (b *mainJob) recoverFromKill(ctx context.Context) error {
 	return admission.Sleep(ctx, settleDelay)
 }
 
-func validateCases(names []string) error {
-	for _, name := range names {
-		if !slices.Contains(investigationCases, name) {
-			return fmt.Errorf("--cases: name=%q is not one of %v", name, investigationCases)
+func (b *mainJob) validateCases() error {
+	for _, name := range b.cases {
+		if name == wideCase && len(b.load.wideScenarios) == 0 {
+			return fmt.Errorf("--cases: name=%q needs --wide-faults", name)
+		} else if name != wideCase && !slices.Contains(investigationCases, name) {
+			return fmt.Errorf("--cases: name=%q is not %s or one of %v", name, wideCase, investigationCases)
 		}
+	}
+	slices.Sort(b.burstOffsets)
+	if slices.Contains(b.cases, wideCase) && slices.ContainsFunc(b.burstOffsets, func(offset time.Duration) bool {
+		return offset < 0 || offset >= b.load.wideDuration
+	}) {
+		return fmt.Errorf("--burst-offsets=%v must be within --wide-duration=%s", b.burstOffsets, b.load.wideDuration)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ type mainJobResults struct {
 	RoundAcknowledgement  loadgen.LatencySummary `json:"acknowledgement_during_rounds"`
 	ReplayedEvidenceCount int                    `json:"replayed_evidence_count"`
 	Intervals             []monitoredInterval    `json:"intervals"`
+	FirstAnswers          []firstAnswer          `json:"first_answers,omitempty"`
 }
 
 // addRound logs current, appends it to the named row and returns it. It is safe for concurrent use.
@@ -39,6 +40,13 @@ func (r *mainJobResults) addRound(name string, current round) round {
 	return current
 }
 
+func (r *mainJobResults) addFirstAnswer(first firstAnswer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	log.Print(first)
+	r.FirstAnswers = append(r.FirstAnswers, first)
+}
+
 // checkAnswers returns an error unless every request got the ground truth.
 func (r *mainJobResults) checkAnswers() error {
 	var totals round
@@ -57,8 +65,8 @@ func (r *mainJobResults) checkAnswers() error {
 }
 
 func (r *mainJobResults) printTable() {
-	fmt.Println("\n| Case | p99, ms | To a correct answer | Scoped p99 | Fleet-wide p99 | p50 | CPU-s | Beyond ingest " +
-		"| Elections | Correct, % | Projections, % |")
+	fmt.Println("\n| Case | p99, ms | To a correct answer | Scoped p99 | Fleet-wide p99 | p50 | CPU-s " +
+		"| Beyond ingest | Elections | Correct, % | Projections, % |")
 	fmt.Println("|---|---|---|---|---|---|---|---|---|---|---|")
 	for _, name := range r.rowNames {
 		rounds := r.Rounds[name]
@@ -78,7 +86,11 @@ func (r *mainJobResults) printTable() {
 				return 100 * r.MethodCounts["projection"] / float64(max(1, r.All.Count))
 			}))
 	}
-	fmt.Printf("\nAcknowledgement without kills: %s\nOnly batches in flight during a round: %s\n",
+	fmt.Println()
+	for _, first := range r.FirstAnswers {
+		fmt.Println(first)
+	}
+	fmt.Printf("Acknowledgement without kills: %s\nOnly batches in flight during a round: %s\n",
 		r.Acknowledgement, r.RoundAcknowledgement)
 	fmt.Printf("Replayed evidence queries: %d\n", r.ReplayedEvidenceCount)
 }

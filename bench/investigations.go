@@ -41,6 +41,7 @@ type mainJob struct {
 	userCount         int
 	sessionDuration   time.Duration
 	cases             []string
+	burstOffsets      []time.Duration
 	usersDuration     time.Duration
 	reportPeriod      time.Duration
 	repeatCount       int
@@ -55,6 +56,7 @@ type mainJob struct {
 	runner       *loadgen.Runner // Nil with --external-load.
 	requests     *requestGenerator
 	results      mainJobResults
+	lastRound    round              // Of measureRounds.
 	overload     *overloadBenchmark // Nil outside that command.
 	zone         *zoneBenchmark     // Nil outside that command.
 
@@ -74,7 +76,10 @@ func newInvestigationsCommand() *cobra.Command {
 			if b.peers[model.Metrics] != "" {
 				b.load.config.ServiceCount, b.load.incidentCount = peerServiceCount, peerIncidentCount
 			}
-			if err := errors.Join(validateCases(b.cases), b.load.plan()); err != nil {
+			if len(b.load.wideScenarios) > 0 && !command.Flags().Changed("cases") {
+				b.cases = []string{wideCase}
+			}
+			if err := errors.Join(b.validateCases(), b.load.plan()); err != nil {
 				return err
 			}
 			err := b.execute(command.Context())
@@ -94,7 +99,11 @@ func newInvestigationsCommand() *cobra.Command {
 	flags.BoolVar(&b.hasExternalLoad, "external-load", false,
 		`with --url and --start: "bench load" processes send the data`)
 	flags.IntVar(&b.requestCount, "requests", 200, "investigations per round")
-	flags.StringSliceVar(&b.cases, "cases", investigationCases, "the cases to run, in this order")
+	flags.StringSliceVar(&b.cases, "cases", investigationCases,
+		"the cases to run, in this order; wide by default with --wide-faults")
+	flags.DurationSliceVar(&b.burstOffsets, "burst-offsets",
+		[]time.Duration{15 * time.Second, 30 * time.Second, time.Minute, 90 * time.Second, 2 * time.Minute},
+		"times of the rounds of the case wide, after each onset")
 	flags.IntVar(&b.repeatCount, "repeats", 3, "rounds of each case")
 	flags.DurationVar(&b.roundInterval, "round-interval", 3*time.Second, "pause before each round")
 	flags.DurationVar(&b.usersDuration, "users-duration", time.Minute, "length of the cases users and sustained")
@@ -202,8 +211,8 @@ func (b *mainJob) measureUnderLoad(ctx context.Context) (err error) {
 		return err
 	}
 	b.requests = newRequestGenerator(&b.load)
-	for _, incident := range b.load.incidents {
-		log.Printf("injected at %s: %v", incident.Onset, incident.Causes[0])
+	for _, fault := range b.load.faults {
+		log.Printf("injected at %s: %s %v", fault.Onset, fault.Scenario, fault.Causes[0])
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	stopLoad := func() {}
@@ -266,9 +275,11 @@ func (b *mainJob) waitForFirstWindow(ctx context.Context) error {
 		if err := b.client.Compact(ctx); err != nil {
 			return err
 		}
-		log.Printf("live ingest for %s", b.warmup)
-		if err := admission.Sleep(ctx, b.warmup); err != nil {
-			return err
+		if len(b.cases) > 0 && b.cases[0] != wideCase { // That case waits for its onset.
+			log.Printf("live ingest for %s", b.warmup)
+			if err := admission.Sleep(ctx, b.warmup); err != nil {
+				return err
+			}
 		}
 	}
 	if err := admission.Sleep(ctx, time.Until(b.load.liveStart.Add(b.load.getHistoryLength()))); err != nil {

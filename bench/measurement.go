@@ -32,13 +32,14 @@ const (
 
 // measurement is one request and its answer.
 type measurement struct {
-	request   plannedRequest
-	sendDelay time.Duration // From when the request was due, as is latency.
-	latency   time.Duration // To the last byte of the response.
-	result    client.Investigation
-	timing    serverTiming
-	outcome   outcome
-	err       error // Set unless the outcome is outcomeCorrect.
+	request    plannedRequest
+	sendDelay  time.Duration // From when the request was due, as is latency.
+	latency    time.Duration // To the last byte of the response.
+	answeredAt time.Time
+	result     client.Investigation
+	timing     serverTiming
+	outcome    outcome
+	err        error // Set unless the outcome is outcomeCorrect.
 }
 
 // getLatency returns infinity if the outcome is worse than worstOutcome.
@@ -74,7 +75,8 @@ func (b *mainJob) sendRequest(
 			break
 		}
 	}
-	m.latency = time.Since(dueTime)
+	m.answeredAt = time.Now()
+	m.latency = m.answeredAt.Sub(dueTime)
 	m.setError(err)
 	return m
 }
@@ -88,9 +90,10 @@ func (b *mainJob) checkMeasurement(m *measurement) {
 		return
 	}
 	m.timing = parseServerTiming(m.result.Header.Values("Server-Timing"))
-	if m.err = b.requests.checkAnswer(m.request, m.result); m.err != nil {
+	if m.err = b.requests.truth.checkAnswer(m.request, m.result, m.answeredAt); m.err != nil {
 		m.outcome = outcomeWrong
-		if m.result.Verdict == client.VerdictInconclusive && len(m.result.Coverage) > 0 {
+		if m.result.Verdict == client.VerdictInconclusive && len(m.result.Coverage) > 0 &&
+			m.request.earlierResult == nil {
 			m.outcome = outcomeLagging
 		}
 	}

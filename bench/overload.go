@@ -104,7 +104,8 @@ func (b *overloadBenchmark) sendInvestigation(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	if err := b.job.requests.checkAnswer(request, result); err != nil && recorder.wrongCount.Add(1) == 1 {
+	if err := b.job.requests.truth.checkAnswer(request, result, time.Now()); err != nil &&
+		recorder.wrongCount.Add(1) == 1 {
 		log.Printf("  %.500v", err)
 	}
 }

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/loadgen"
 )
 
 const (
@@ -36,18 +34,21 @@ const (
 	requestDefaultWindows
 )
 
-// plannedRequest is a request with the name of its row in the breakdown of a round.
+// plannedRequest is a request with what its check needs.
 type plannedRequest struct {
 	client.InvestigationRequest
-	kind string
+	kind    string // Its row in the breakdown of a round.
+	drawnAt time.Time
+	// earlierResult, if set, is the answer to the same request under the same snapshot.
+	earlierResult *client.Investigation
 }
 
 // requestGenerator draws investigation requests. It is safe for concurrent use.
 type requestGenerator struct {
 	*workload
 	services         []string // In descending popularity.
-	affectedServices []string // Those with an injected cause in their scope.
-	expectedCauses   map[string][]loadgen.Cause
+	affectedServices []string // Those with a persistent fault in their scope.
+	truth            groundTruth
 
 	mutex      sync.Mutex
 	random     *rand.Rand
@@ -56,31 +57,24 @@ type requestGenerator struct {
 
 func newRequestGenerator(load *workload) *requestGenerator {
 	g := &requestGenerator{
-		workload: load, expectedCauses: map[string][]loadgen.Cause{},
+		workload: load, truth: newGroundTruth(load),
 		// Successive runs against one cluster must not repeat their requests.
 		random: rand.New(rand.NewPCG(load.config.Seed, uint64(time.Now().UnixNano()))),
 	}
-	servicesByName := map[string]loadgen.ServiceInfo{}
 	for _, service := range load.fleet.ListServices() {
-		g.services, servicesByName[service.Name] = append(g.services, service.Name), service
+		g.services = append(g.services, service.Name)
 	}
 	g.random.Shuffle(len(g.services), func(a, b int) { g.services[a], g.services[b] = g.services[b], g.services[a] })
 	g.popularity = rand.NewZipf(g.random, zipfExponent, zipfOffset, uint64(len(g.services)-1))
-	for _, service := range append([]string{""}, g.services...) {
-		scope := load.fleet.ListScope(service)
-		for _, name := range scope {
-			scope = append(scope, servicesByName[name].Dependencies...)
-		}
-		for _, incident := range load.incidents {
-			if cause := incident.Causes[0]; service == "" || slices.Contains(scope, cause.Service) {
-				g.expectedCauses[service] = append(g.expectedCauses[service], cause)
-			}
-		}
-		if service != "" && len(g.expectedCauses[service]) > 0 {
-			g.affectedServices = append(g.affectedServices, service)
-		}
-	}
+	g.affectedServices = g.selectServices(func(fault scopedFault) bool { return fault.end.IsZero() })
 	return g
+}
+
+// selectServices returns the services that have a selected fault in their scope.
+func (g *requestGenerator) selectServices(isSelected func(scopedFault) bool) []string {
+	return slices.DeleteFunc(slices.Clone(g.services), func(name string) bool {
+		return !slices.ContainsFunc(g.truth.faultsByService[name], isSelected)
+	})
 }
 
 // drawDurationLocked returns a whole number of seconds in [0, limit].
@@ -93,6 +87,10 @@ func (g *requestGenerator) drawServiceLocked() string {
 	if len(g.affectedServices) > 0 && g.random.IntN(2) == 0 {
 		return g.affectedServices[g.random.IntN(len(g.affectedServices))]
 	}
+	return g.drawPopularServiceLocked()
+}
+
+func (g *requestGenerator) drawPopularServiceLocked() string {
 	return g.services[g.popularity.Uint64()]
 }
 
@@ -102,28 +100,41 @@ func (g *requestGenerator) drawRequest(
 ) (request plannedRequest) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	request.kind = "fleet-wide"
+	request.kind, request.drawnAt = "fleet-wide", time.Now()
+	switch kind {
+	case requestOwnWindows:
+		g.setOwnWindowsLocked(&request, baselineAges, maxWindowShift)
+	case requestShiftedWindows:
+		g.setWindowsLocked(&request, g.window, baselineAges, maxWindowShift, maxWindowShift)
+	default:
+	}
 	if !isFleetWide {
 		request.Service, request.kind = g.drawServiceLocked(), "healthy scope"
-		if len(g.expectedCauses[request.Service]) > 0 {
+		expected := g.truth.getExpectation(request, request.drawnAt)
+		if len(expected.required)+len(expected.optional) > 0 {
 			request.kind = "incident in scope"
 		}
 	}
-	if kind == requestServiceOnly || kind == requestDefaultWindows {
-		return request
-	}
-	length, maxBaselineShift := g.window, maxWindowShift
-	if kind == requestOwnWindows {
-		length -= g.drawDurationLocked(2 * g.window / 3)
-		maxBaselineShift = g.getRangeLength() - length
-	}
+	return request
+}
+
+func (g *requestGenerator) setOwnWindowsLocked(
+	request *plannedRequest, baselineAges []time.Duration, maxCurrentShift time.Duration,
+) {
+	length := g.window - g.drawDurationLocked(2*g.window/3)
+	g.setWindowsLocked(request, length, baselineAges, maxCurrentShift, g.getRangeLength()-length)
+}
+
+func (g *requestGenerator) setWindowsLocked(
+	request *plannedRequest, length time.Duration, baselineAges []time.Duration,
+	maxCurrentShift, maxBaselineShift time.Duration,
+) {
 	delay := hostCoverageDelay + g.getGatewayDelay()
-	end := time.Now().Add(-delay - g.drawDurationLocked(maxWindowShift)).Truncate(time.Second)
+	end := time.Now().Add(-delay - g.drawDurationLocked(maxCurrentShift)).Truncate(time.Second)
 	age := baselineAges[g.random.IntN(len(baselineAges))]
 	baselineStart := g.baselineOrigin.Add(g.drawDurationLocked(maxBaselineShift) - age)
 	request.Current = client.Window{Start: end.Add(-length), End: end}
 	request.Baseline = client.Window{Start: baselineStart, End: baselineStart.Add(length)}
-	return request
 }
 
 func (g *requestGenerator) drawRequests(
@@ -148,41 +159,4 @@ func (g *requestGenerator) drawLongRequests(count int, length time.Duration) []p
 		request.Baseline = client.Window{Start: request.Current.Start.Add(-ownLength), End: request.Current.Start}
 	}
 	return requests
-}
-
-// hasHealthyVerdict reports whether result is correct for a scope without an incident. With --log-delay, no_anomaly
-// must not extend over logs that have not been sent, and a result may wait for them instead.
-func (g *requestGenerator) hasHealthyVerdict(result client.Investigation) bool {
-	if g.logDelay == 0 {
-		return result.Verdict == client.VerdictNoAnomaly
-	}
-	if result.Verdict == client.VerdictNoAnomaly {
-		return time.Since(result.Current.End) >= g.logDelay
-	}
-	return slices.ContainsFunc(result.Coverage, func(coverage client.WindowCoverage) bool {
-		return coverage.Signal == client.Logs
-	})
-}
-
-// checkAnswer requires every injected cause in the request's scope and no other service, or hasHealthyVerdict if there
-// is none.
-func (g *requestGenerator) checkAnswer(request plannedRequest, result client.Investigation) error {
-	expected := g.expectedCauses[request.Service]
-	missing := slices.DeleteFunc(slices.Clone(expected), func(cause loadgen.Cause) bool {
-		return slices.ContainsFunc(result.Causes, cause.MatchesReported)
-	})
-	var unexpectedCauses []string
-	for _, reportedCause := range result.Causes {
-		hasService := func(cause loadgen.Cause) bool { return cause.Service == reportedCause.Service }
-		if !slices.ContainsFunc(expected, hasService) || slices.ContainsFunc(missing, hasService) {
-			unexpectedCauses = append(unexpectedCauses,
-				fmt.Sprintf("%s in %s: %s", reportedCause.Kind, reportedCause.Service, reportedCause.Summary))
-		}
-	}
-	if len(missing)+len(unexpectedCauses) == 0 &&
-		(len(result.Causes) > 0 || g.hasHealthyVerdict(result)) {
-		return nil
-	}
-	return fmt.Errorf("id=%s service=%q: verdict=%s, missing=%v, unexpected=%.300q, gaps=%.300q",
-		result.ID, request.Service, result.Verdict, missing, unexpectedCauses, result.Gaps)
 }

@@ -23,42 +23,38 @@ const (
 	windowMargin = time.Minute
 	// minDefaultServiceCount leaves room for a dozen independent incidents.
 	minDefaultServiceCount = 480
-	// preferredIncidentRequestRate, per second, makes a fault on one host of the service observable. If too few services
-	// have it, it is lowered in steps of 1 to minIncidentRequestRate.
-	preferredIncidentRequestRate = 5
-	minIncidentRequestRate       = 1
 	// maxDelayedBacklogBytes has room for the logs that --log-delay holds, which would otherwise delay all signals.
 	maxDelayedBacklogBytes = 1 << 30
 )
 
-var incidentScenarios = []loadgen.Scenario{
-	loadgen.ScenarioCanaryRelease, loadgen.ScenarioSlowDependency, loadgen.ScenarioBadHost,
-	loadgen.ScenarioCPUExhaustion, loadgen.ScenarioAttributeValue, loadgen.ScenarioFailingDependency,
-}
-
 // workload is the data of the main job: one baseline per tier, and a live range with incidents. Processes with equal
 // flags derive the same workload.
 type workload struct {
-	config           loadgen.Config
-	window           time.Duration
-	baselineAges     []time.Duration // Ascending.
-	incidentCount    int
-	longWindows      []time.Duration
-	gatewayCount     int
-	instanceLifetime time.Duration
-	logDelay         time.Duration
-	startText        string
-	originText       string
-	clientOptions    client.Options
+	config            loadgen.Config
+	window            time.Duration
+	baselineAges      []time.Duration // Ascending.
+	incidentCount     int
+	longWindows       []time.Duration
+	gatewayCount      int
+	instanceLifetime  time.Duration
+	logDelay          time.Duration
+	wideScenarios     []string
+	wideDuration      time.Duration
+	onsetDelay        time.Duration
+	hasSecondIncident bool
+	flags             *pflag.FlagSet
+	startText         string
+	originText        string
+	clientOptions     client.Options
 
 	fleet          *loadgen.Fleet
 	liveStart      time.Time
 	baselineOrigin time.Time // The baselines start at this time minus their age.
-	onset          time.Time
-	incidents      []*loadgen.Incident
+	faults         []*injectedFault
 }
 
 func (w *workload) register(flags *pflag.FlagSet) {
+	w.flags = flags
 	flags.Uint64Var(&w.config.Seed, "seed", 1, "selects the fleet, the incidents and the requests")
 	flags.Float64Var(&w.config.Scale, "scale", loadgen.DefaultScale, "fraction of the full load")
 	flags.DurationVar(&w.window, "window", 15*time.Minute, "length of each window")
@@ -66,7 +62,13 @@ func (w *workload) register(flags *pflag.FlagSet) {
 		time.Hour, 7 * 24 * time.Hour, 21 * 24 * time.Hour,
 	},
 		"ages of the baselines; the youngest must be hot and the oldest cold")
-	flags.IntVar(&w.incidentCount, "incidents", 12, "number of simultaneous incidents")
+	flags.IntVar(&w.incidentCount, "incidents", 12, "number of simultaneous incidents; 0 by default with --wide-faults")
+	flags.StringSliceVar(&w.wideScenarios, "wide-faults", nil,
+		fmt.Sprint("use a deep call graph, with these faults one after another: ", loadgen.WideScenarios))
+	flags.DurationVar(&w.wideDuration, "wide-duration", 150*time.Second, "length of each wide fault")
+	flags.DurationVar(&w.onsetDelay, "onset-delay", 2*time.Minute,
+		"time from the earliest possible request to the first wide fault")
+	flags.BoolVar(&w.hasSecondIncident, "second-incident", false, "add an unrelated bad release to each wide fault")
 	flags.IntVar(&w.config.ServiceCount, "services", 0,
 		"number of services that share the load (default: 4,000 times --scale, at least 480)")
 	flags.IntVar(&w.gatewayCount, "gateways", 0, "send through this many simulated gateway Collectors per process")
@@ -85,9 +87,14 @@ func (w *workload) register(flags *pflag.FlagSet) {
 
 func (w *workload) getRangeLength() time.Duration { return w.window + windowMargin }
 
+func (w *workload) getEarlierIncidentLength() time.Duration { return 2 * w.window / 3 }
+
 // getHistoryLength returns the length of the live range before the first request.
 func (w *workload) getHistoryLength() time.Duration {
 	length := w.getRangeLength()
+	if len(w.wideScenarios) > 0 {
+		length += w.getEarlierIncidentLength()
+	}
 	for _, window := range w.longWindows {
 		length = max(length, 2*window+windowMargin)
 	}
@@ -111,6 +118,7 @@ func (w *workload) newFleet() (*loadgen.Fleet, error) {
 	config := reference.GetConfig()
 	seriesCount := config.HostCount * config.SeriesPerHost
 	config.ServiceCount = cmp.Or(w.config.ServiceCount, max(minDefaultServiceCount, config.ServiceCount))
+	config.HasDeepGraph = w.config.HasDeepGraph
 	config.HostCount = max(config.HostCount, 3*config.ServiceCount)
 	config.SeriesPerHost = max(1, seriesCount/config.HostCount)
 	return loadgen.NewFleet(config)
@@ -132,6 +140,13 @@ func parseTimeFlag(name, text string, defaultTime time.Time) (time.Time, error) 
 func (w *workload) plan() error {
 	w.clientOptions.APIKey, w.clientOptions.RetryTimeout = os.Getenv("EPOCHSTORE_API_KEY"), retryTimeout
 	slices.Sort(w.baselineAges)
+	if w.config.HasDeepGraph = len(w.wideScenarios) > 0; w.hasSecondIncident && !w.config.HasDeepGraph {
+		return errors.New("--second-incident needs --wide-faults")
+	}
+	if w.wideDuration <= secondIncidentDelay || w.onsetDelay < 0 {
+		return fmt.Errorf("--wide-duration=%s must exceed %s, and --onset-delay=%s must not be negative",
+			w.wideDuration, secondIncidentDelay, w.onsetDelay)
+	}
 	var errs [3]error
 	w.fleet, errs[0] = w.newFleet()
 	w.liveStart, errs[1] = parseTimeFlag("start", w.startText,
@@ -140,11 +155,27 @@ func (w *workload) plan() error {
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	w.onset = w.liveStart.Add(w.getHistoryLength() - w.getGatewayDelay() - w.window/3)
-	if err := w.checkBaselines(); err != nil {
-		return err
+	incidentCount := w.incidentCount
+	if w.config.HasDeepGraph && !w.flags.Changed("incidents") {
+		incidentCount = 0
 	}
-	return w.planIncidents(w.onset)
+	w.faults = nil
+	onset := w.liveStart.Add(w.getHistoryLength() - w.getGatewayDelay() - w.window/3)
+	err := w.planIncidents(incidentCount, 0, onset, 0)
+	if err == nil && w.config.HasDeepGraph {
+		err = w.planWideFaults()
+	}
+	return cmp.Or(err, w.checkBaselines())
+}
+
+// findFaultBefore returns a fault that starts before end, or nil.
+func (w *workload) findFaultBefore(end time.Time) *injectedFault {
+	for _, fault := range w.faults {
+		if fault.start.Before(end) {
+			return fault
+		}
+	}
+	return nil
 }
 
 // checkBaselines refuses a baseline that ends after the onset, against which the ground truth would not hold.
@@ -153,53 +184,10 @@ func (w *workload) checkBaselines() error {
 		return errors.New("--baseline-ages is empty")
 	}
 	end := w.baselineOrigin.Add(w.getRangeLength() - w.baselineAges[0])
-	if overlap := end.Sub(w.onset); overlap > 0 {
+	if fault := w.findFaultBefore(end); fault != nil {
 		return fmt.Errorf("the baseline of age=%s ends at %s, which is %s after the incidents' onset; "+
 			"move --baseline-origin back, or delay the onset with --long-windows=%s",
-			w.baselineAges[0], end.Format(time.RFC3339), overlap, w.window)
-	}
-	return nil
-}
-
-// planIncidents draws incidents of which none is in a service that another's faulty services call, directly or not.
-// The ground truth of each is then independent of the others. They can share callers.
-func (w *workload) planIncidents(onset time.Time) error {
-	w.incidents = nil
-	services := w.fleet.ListServices()
-	var changedServices, calledServices []string
-	intersects := func(first, second []string) bool {
-		return slices.ContainsFunc(first, func(name string) bool { return slices.Contains(second, name) })
-	}
-	drawsPerRate := uint64(500_000*w.incidentCount/len(services) + 1) // Each draw sorts all services.
-	for seed := uint64(0); len(w.incidents) < w.incidentCount; seed++ {
-		minRequestRate := preferredIncidentRequestRate - float64(seed/drawsPerRate)
-		if minRequestRate < minIncidentRequestRate {
-			return fmt.Errorf("the fleet is too small for --incidents=%d", w.incidentCount)
-		}
-		incident, err := w.fleet.PlanIncident(loadgen.IncidentOptions{
-			Scenario: incidentScenarios[len(w.incidents)%len(incidentScenarios)],
-			Seed:     seed, Onset: model.Time(onset.UnixNano()),
-		})
-		if err != nil {
-			return err
-		}
-		var names, scope []string
-		var requestRate float64
-		for _, service := range services {
-			if name := incident.Causes[0].Service; service.Name == name || slices.Contains(service.Dependencies, name) {
-				names, scope = append(names, service.Name), append(scope, w.fleet.ListScope(service.Name)...)
-				requestRate = max(requestRate, service.RequestRate)
-			}
-		}
-		for _, release := range incident.HarmlessReleases {
-			names = append(names, release.Service)
-		}
-		if requestRate >= minRequestRate && !intersects(names, calledServices) &&
-			!intersects(scope, changedServices) {
-			w.incidents = append(w.incidents, incident)
-			changedServices, calledServices = append(changedServices,
-				names...), slices.Concat(calledServices, scope, names)
-		}
+			w.baselineAges[0], end.Format(time.RFC3339), end.Sub(fault.start), w.window)
 	}
 	return nil
 }
@@ -216,7 +204,10 @@ func (w *workload) newRunOptions(start time.Time, endNanos int64, partition load
 
 func (w *workload) newLiveOptions(partition loadgen.Partition) loadgen.RunOptions {
 	options := w.newRunOptions(w.liveStart, math.MaxInt64, partition)
-	options.Incidents, options.InstanceLifetime = w.incidents, w.instanceLifetime
+	options.InstanceLifetime = w.instanceLifetime
+	for _, fault := range w.faults {
+		options.Incidents = append(options.Incidents, fault.Incident)
+	}
 	if w.logDelay > 0 {
 		options.Lag = loadgen.Lag{Signals: []model.Signal{model.Logs}, Delay: w.logDelay}
 		options.MaxBacklogBytes = maxDelayedBacklogBytes

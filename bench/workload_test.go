@@ -23,7 +23,7 @@ func TestPlanRefusesBaselinesInsideTheIncidents(t *testing.T) {
 	if _, err := planWorkload(t, arguments); err == nil || !strings.Contains(err.Error(), "1m0s after the incidents") {
 		t.Errorf("err=%v, expected an overlap of 1 minute", err)
 	}
-	if load, err := planWorkload(t, arguments+" --long-windows 3m"); err != nil || len(load.incidents) != 2 {
-		t.Errorf("err=%v and incident_count=%d, expected 2 incidents", err, len(load.incidents))
+	if load, err := planWorkload(t, arguments+" --long-windows 3m"); err != nil || len(load.faults) != 2 {
+		t.Errorf("err=%v and incident_count=%d, expected 2 incidents", err, len(load.faults))
 	}
 }

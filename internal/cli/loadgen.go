@@ -66,6 +66,8 @@ func newLoadgenCommand() *cobra.Command {
 	flags.Float64Var(&f.fleet.SpansPerSecond, "spans-per-second", 0, "span rate (default: 100 per service)")
 	flags.Float64Var(&f.fleet.LogsPerSecond, "logs-per-second", 0, "log rate (default: 375 per service)")
 	flags.IntVar(&f.fleet.SeriesPerHost, "series-per-host", 0, "metric series, each sent every 10 s (default 500)")
+	flags.BoolVar(&f.fleet.HasDeepGraph, "deep-graph", false,
+		"connect the domains, with retries and shared components, which wide incidents need")
 	flags.Var(&timeFlag{target: &f.start}, "start", "time of the first record, such as -15m (default: now)")
 	flags.Var(&timeFlag{target: &f.end}, "end", "end of the time range")
 	flags.Var(durationFlag{&f.duration}, "duration", "length of the time range")
@@ -76,7 +78,8 @@ func newLoadgenCommand() *cobra.Command {
 	flags.BoolVar(&f.run.DisableCompression, "no-compression", false, "do not compress with zstd")
 	flags.Int64Var(&f.run.MaxBacklogBytes, "max-backlog-bytes", 0, "limit of unacknowledged batches (default 256 MiB)")
 	flags.StringVar((*string)(&f.incident.Scenario),
-		"incident", "", fmt.Sprint("one of ", loadgen.FaultScenarios, " or ", loadgen.ControlScenarios))
+		"incident", "", fmt.Sprint("one of ", loadgen.FaultScenarios, " or ", loadgen.ControlScenarios,
+			", or with --deep-graph ", loadgen.WideScenarios))
 	flags.Uint64Var(&f.incident.Seed, "incident-seed", 1, "selects the faulty service and the magnitude")
 	flags.Var(&timeFlag{target: &f.onset},
 		"onset", "start of the incident (default: the middle of the range, or 2 minutes into an open range)")

@@ -45,6 +45,9 @@ type Config struct {
 	SpansPerSecond float64 // Daily mean. Default: 100 per service.
 	LogsPerSecond  float64 // Daily mean. Default: 375 per service.
 	SeriesPerHost  int     // Default: 500. The 30 to 60 request and resource series are always present.
+	// HasDeepGraph makes domains call each other, share an identity service, a database and a resolver, and retry failed
+	// calls. It needs 8 services.
+	HasDeepGraph bool
 }
 
 func (c Config) applyDefaults() (Config, error) {
@@ -63,6 +66,10 @@ func (c Config) applyDefaults() (Config, error) {
 		return c, model.Errorf(model.CodeInvalidArgument,
 			"service_count=%d must be at least %d, and host_count=%d at least %d per service",
 			c.ServiceCount, minServiceCount, c.HostCount, minHostsPerService)
+	}
+	if c.HasDeepGraph && c.ServiceCount < minDeepServiceCount {
+		return c, model.Errorf(model.CodeInvalidArgument, "service_count=%d must be at least %d for a deep graph",
+			c.ServiceCount, minDeepServiceCount)
 	}
 	return c, nil
 }
@@ -118,7 +125,11 @@ func NewFleet(config Config) (*Fleet, error) {
 	}
 	r := newRandom(config.Seed, purposeFleet)
 	fleet := &Fleet{config: config, vocabulary: newVocabulary(r)}
-	fleet.buildTopology(r)
+	if config.HasDeepGraph {
+		fleet.buildDeepTopology(r)
+	} else {
+		fleet.buildTopology(r)
+	}
 	fleet.computeRates()
 	fleet.allocateHosts(r)
 	for _, current := range fleet.services {
@@ -132,6 +143,11 @@ func NewFleet(config Config) (*Fleet, error) {
 
 // GetConfig returns the configuration with every default applied.
 func (f *Fleet) GetConfig() Config { return f.config }
+
+// GetErrorCounterName returns the name of the metric that counts each service's failed requests.
+func (f *Fleet) GetErrorCounterName() string {
+	return roleDefinitions[roleServerErrors].names[f.vocabulary.metricConvention]
+}
 
 // ServiceInfo describes one service.
 type ServiceInfo struct {
@@ -163,14 +179,21 @@ func (f *Fleet) ListServices() []ServiceInfo {
 	return result
 }
 
+func (f *Fleet) findService(name string) *service {
+	if index := slices.IndexFunc(f.services, func(current *service) bool { return current.name == name }); index >= 0 {
+		return f.services[index]
+	}
+	return nil
+}
+
 // ListScope returns the named service and every instrumented service that it calls, directly or indirectly.
 func (f *Fleet) ListScope(serviceName string) []string {
-	index := slices.IndexFunc(f.services, func(current *service) bool { return current.name == serviceName })
-	if index < 0 {
+	root := f.findService(serviceName)
+	if root == nil {
 		return nil
 	}
 	var names []string
-	for _, current := range f.services[index].listScope() {
+	for _, current := range root.listScope() {
 		names = append(names, current.name)
 	}
 	return names

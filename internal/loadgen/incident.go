@@ -69,7 +69,7 @@ type IncidentOptions struct {
 	AffectsAllSignals bool
 }
 
-// Cause is the ground truth of one fault, in the terms of the investigation API.
+// Cause is the ground truth of one fault, in the terms of the investigation API. An empty Service or Kind matches any.
 type Cause struct {
 	Service    string            `json:"service"`
 	Kind       string            `json:"kind"`
@@ -83,7 +83,7 @@ func (c Cause) Matches(service, kind string, attributes map[string]string) bool 
 			return false
 		}
 	}
-	return service == c.Service && kind == c.Kind
+	return service == cmp.Or(c.Service, service) && kind == cmp.Or(c.Kind, kind)
 }
 
 // MatchesReported is Matches for a cause that the HTTP API returned.
@@ -110,6 +110,9 @@ type Incident struct {
 	SymptomService   string    `json:"symptom_service"`
 	Causes           []Cause   `json:"causes"` // Empty for a control.
 	HarmlessReleases []Release `json:"harmless_releases,omitempty"`
+	// FailureRates is set for WideScenarios. It has the mean failures per second that the fault causes in each service
+	// directly, without retries and inherited failures. It is 0 for a service that suffers in another way.
+	FailureRates map[string]float64 `json:"-"`
 
 	faults   []hostFault
 	restarts []restart
@@ -139,10 +142,16 @@ type fault struct {
 	resource           resourceKind
 	isCrash            bool
 	stopsHeartbeats    bool
-	errorTemplate      *logTemplate // Replaces the usual error line of a request that the fault fails.
+	errorTemplate      *logTemplate // Replaces the usual error line of a request or call that the fault fails.
 	requestTemplate    *logTemplate // Is logged by a share of all requests.
 	requestLogShare    float64
 	suppressedTemplate *logTemplate
+	backgroundTemplate *logTemplate // Is logged backgroundLogRate times a second, regardless of requests.
+	backgroundLogRate  float64
+	// The rest describes a request or call that the fault fails.
+	errorType, errorMessage string // Of its span. Default: drawn.
+	timeoutNanos            int64  // Replaces addedLatencyNanos, if positive.
+	isUnanswered            bool   // The call does not reach its peer.
 }
 
 type attributeValue struct {
@@ -193,9 +202,8 @@ type incidentPlanner struct {
 // release in the scope of the symptom service, within 30 s of the onset.
 func (f *Fleet) PlanIncident(options IncidentOptions) (*Incident, error) {
 	isFault := slices.Contains(FaultScenarios, options.Scenario)
-	if !isFault && !slices.Contains(ControlScenarios, options.Scenario) {
-		return nil, model.Errorf(model.CodeInvalidArgument, "scenario=%q is not one of %v",
-			options.Scenario, slices.Concat(FaultScenarios, ControlScenarios))
+	if all := slices.Concat(FaultScenarios, ControlScenarios, WideScenarios); !slices.Contains(all, options.Scenario) {
+		return nil, model.Errorf(model.CodeInvalidArgument, "scenario=%q is not one of %v", options.Scenario, all)
 	}
 	p := &incidentPlanner{
 		random:   newRandom(f.config.Seed, purposeIncident, options.Seed),
@@ -206,6 +214,9 @@ func (f *Fleet) PlanIncident(options IncidentOptions) (*Incident, error) {
 	}
 	if options.Duration > 0 {
 		p.times.End = p.times.Start + int64(options.Duration)
+	}
+	if slices.Contains(WideScenarios, options.Scenario) {
+		return p.planWideIncident()
 	}
 	target := p.drawTarget(options.Scenario, f.services)
 	p.drawPath(target)

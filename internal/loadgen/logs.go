@@ -36,6 +36,7 @@ func (e *encoder) encodeLogs(state *hostState, spans []span, times model.TimeRan
 		template := catalog.backgroundTemplates[e.drawSkewedIndex(backgroundTemplateCount)]
 		e.lines = append(e.lines, logLine{times.Start + e.Int64N(times.End-times.Start), template, nil})
 	}
+	e.addBackgroundFaultLines(state, times)
 	slices.SortFunc(e.lines, func(a, b logLine) int { return cmp.Compare(a.timeNanos, b.timeNanos) })
 	e.payload = appendExportRequest(e.payload, state.resource, "logging", func(buffer []byte) []byte {
 		for _, line := range e.lines {
@@ -44,6 +45,19 @@ func (e *encoder) encodeLogs(state *hostState, spans []span, times model.TimeRan
 		return buffer
 	})
 	return len(e.lines)
+}
+
+func (e *encoder) addBackgroundFaultLines(state *hostState, times model.TimeRange) {
+	for index := range state.faults {
+		active := &state.faults[index]
+		startNanos, endNanos := max(times.Start, active.times.Start), min(times.End, active.times.End)
+		if active.backgroundTemplate == nil || startNanos >= endNanos {
+			continue
+		}
+		for range e.drawPoisson(active.backgroundLogRate * time.Duration(endNanos-startNanos).Seconds()) {
+			e.lines = append(e.lines, logLine{startNanos + e.Int64N(endNanos-startNanos), active.backgroundTemplate, nil})
+		}
+	}
 }
 
 // addSpanLines adds the lines of one span. Their times are within the span, and not before the previous watermark.
@@ -81,12 +95,14 @@ func (e *encoder) addSpanLines(state *hostState, catalog *logCatalog, current *s
 
 func (c *logCatalog) getErrorTemplate(failedSpan *span) *logTemplate {
 	switch {
+	case failedSpan.fault != nil && failedSpan.fault.errorTemplate != nil:
+		return failedSpan.fault.errorTemplate
 	case failedSpan.call != nil:
 		return c.callErrorTemplates[failedSpan.call.peer.index]
 	case failedSpan.outcome == outcomeInheritedError:
 		return c.inheritedTemplate
 	default:
-		return cmp.Or(failedSpan.errorTemplate, c.ownErrorTemplates[failedSpan.operation.index])
+		return c.ownErrorTemplates[failedSpan.operation.index]
 	}
 }
 

@@ -12,6 +12,10 @@ const (
 	burstSelfTimeFactor      = 2.5
 	externalErrorProbability = 0.001
 	errorPropagation         = 0.8 // Probability that a failed call fails its request.
+	// A trace has at most maxTraceRetryCount retries, none of which starts later than retryDeadlineNanos after it.
+	maxTraceRetryCount = 8
+	retryDeadlineNanos = int64(5 * time.Second)
+	retryBackoffNanos  = 25e6
 )
 
 type outcome uint8
@@ -20,23 +24,23 @@ const (
 	outcomeSuccess outcome = iota
 	outcomeOwnError
 	outcomeInheritedError
-	outcomeConnectionRefused
+	outcomeUnanswered // The call reached no server, so it has no status code.
 )
 
 // span is a simulated span before encoding. It is a client span if call is set, and otherwise a server span.
 type span struct {
-	traceID       [2]uint64
-	spanID        uint64
-	parentID      uint64
-	startNanos    int64
-	endNanos      int64
-	operation     *operation
-	call          *call
-	callerHost    *host        // Of a server span; nil for an external request.
-	errorTemplate *logTemplate // Set if a fault with its own template failed the request.
-	attributes    [requestAttributeCount]uint16
-	outcome       outcome
-	isRetry       bool
+	traceID    [2]uint64
+	spanID     uint64
+	parentID   uint64
+	startNanos int64
+	endNanos   int64
+	operation  *operation
+	call       *call
+	callerHost *host  // Of a server span; nil for an external request.
+	fault      *fault // Set if a fault failed the span.
+	attributes [requestAttributeCount]uint16
+	outcome    outcome
+	isRetry    bool
 }
 
 // simulator generates the call trees of the whole fleet and keeps the spans of one partition. Its random draws do not
@@ -49,7 +53,8 @@ type simulator struct {
 	pendingSpans [][]span      // By host index.
 	partition    Partition
 	loadFactor   float64
-	trace        span // The trace ID and attributes of the current trace.
+	trace        span // The trace ID, start and attributes of the current trace.
+	retryCount   int  // Of the current trace.
 }
 
 // computeLoadFactor returns the ratio of the traffic at timeNanos to its daily mean.
@@ -86,6 +91,7 @@ func (s *simulator) simulateTrace(entry *service, tickNanos int64) {
 	for index := range s.trace.attributes {
 		s.trace.attributes[index] = uint16(s.fleet.vocabulary.requestAttributes[index].distribution.drawIndex(s.random))
 	}
+	s.trace.startNanos, s.retryCount = tickNanos, 0
 	endpoint := entry.operations[entry.operationDistribution.drawIndex(s.random)]
 	s.simulateRequest(endpoint, nil, 0, tickNanos+s.Int64N(tickInterval))
 }
@@ -115,7 +121,7 @@ func (s *simulator) drawFaultEffects(owner *host, current *span, peerName string
 			continue
 		}
 		if active.isCrash {
-			current.outcome = outcomeConnectionRefused
+			current.outcome = outcomeUnanswered
 			return 0
 		}
 		if active.addedLatencyNanos == 0 && active.errorProbability == 0 {
@@ -124,7 +130,13 @@ func (s *simulator) drawFaultEffects(owner *host, current *span, peerName string
 		// intensity is squared, because a leak has little effect until the resource is almost exhausted.
 		addedNanos += int64(s.drawLognormal(active.addedLatencyNanos*intensity*intensity, 0.4))
 		if s.drawBool(active.errorProbability * intensity) {
-			current.outcome, current.errorTemplate = outcomeOwnError, active.errorTemplate
+			current.outcome, current.fault = outcomeOwnError, active.fault
+			if active.isUnanswered {
+				current.outcome = outcomeUnanswered
+			}
+			if active.timeoutNanos > 0 {
+				return active.timeoutNanos
+			}
 		}
 	}
 	return addedNanos
@@ -140,7 +152,7 @@ func (s *simulator) simulateRequest(
 		server.outcome = outcomeOwnError
 	}
 	addedNanos := s.drawFaultEffects(owner, &server, "")
-	if server.outcome == outcomeConnectionRefused {
+	if server.outcome == outcomeUnanswered {
 		return startNanos, server.outcome
 	}
 	medianNanos := endpoint.medianSelfNanos * owner.speedFactor * (0.8 + 0.2*s.loadFactor)
@@ -168,10 +180,16 @@ func (s *simulator) simulateCalls(owner *host, server *span, nowNanos int64) int
 			}
 		}
 		var result outcome
-		for attempt := range attemptCount {
+		for attempt := 0; attempt < attemptCount; attempt++ {
 			client := s.startSpan(server.operation, server.spanID, nowNanos)
 			client.call, client.isRetry = outbound, attempt > 0
 			nowNanos, result = s.simulateCall(owner, &client)
+			if result != outcomeSuccess && attempt+1 == attemptCount && attemptCount < outbound.peer.maxAttemptCount &&
+				s.retryCount < maxTraceRetryCount && nowNanos < s.trace.startNanos+retryDeadlineNanos {
+				nowNanos += int64(s.drawUniform(0, retryBackoffNanos)) << attempt
+				attemptCount++
+				s.retryCount++
+			}
 		}
 		if result != outcomeSuccess && server.outcome == outcomeSuccess && s.drawBool(errorPropagation) {
 			server.outcome = outcomeInheritedError
@@ -183,6 +201,9 @@ func (s *simulator) simulateCalls(owner *host, server *span, nowNanos int64) int
 
 func (s *simulator) simulateCall(owner *host, client *span) (int64, outcome) {
 	nowNanos := client.startNanos + s.drawFaultEffects(owner, client, client.call.peer.name)
+	if client.outcome == outcomeUnanswered {
+		return s.finishSpan(owner, client, nowNanos)
+	}
 	if client.call.target == nil {
 		if s.drawBool(externalErrorProbability) {
 			client.outcome = outcomeOwnError

@@ -49,7 +49,7 @@ func (e *encoder) appendSpan(buffer []byte, current *span) []byte {
 	buffer = wire.AppendFixed64Field(buffer, 7, uint64(current.startNanos))
 	buffer = wire.AppendFixed64Field(buffer, 8, uint64(current.endNanos))
 	buffer = append(buffer, attributes...)
-	if endpoint != nil && current.outcome != outcomeConnectionRefused {
+	if endpoint != nil && current.outcome != outcomeUnanswered {
 		buffer = appendStatusCodeAttribute(buffer, endpoint.service.isGRPC, current.outcome)
 	}
 	if current.call == nil {
@@ -99,11 +99,15 @@ func (e *encoder) appendServerAttributes(buffer []byte, server *span) []byte {
 // appendSpanError appends the error attribute, the exception event and the status.
 func (e *encoder) appendSpanError(buffer []byte, failedSpan *span) []byte {
 	errorType := errorTypes[e.drawSkewedIndex(len(errorTypes))]
-	if failedSpan.outcome == outcomeConnectionRefused {
+	if failedSpan.outcome == outcomeUnanswered {
 		errorType = "ConnectionRefused"
 	}
-	e.text = append(append(e.text[:0], errorType...), " after "...)
-	e.text = append(strconv.AppendInt(e.text, (failedSpan.endNanos-failedSpan.startNanos)/1e6, 10), " ms"...)
+	if cause := failedSpan.fault; cause != nil && cause.errorType != "" {
+		errorType, e.text = cause.errorType, append(e.text[:0], cause.errorMessage...)
+	} else {
+		e.text = append(append(e.text[:0], errorType...), " after "...)
+		e.text = append(strconv.AppendInt(e.text, (failedSpan.endNanos-failedSpan.startNanos)/1e6, 10), " ms"...)
+	}
 	buffer = appendStringAttribute(buffer, spanAttributesField, "error.type", errorType)
 
 	buffer, offset := wire.BeginDelimitedField(buffer, 11)

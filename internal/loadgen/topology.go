@@ -24,6 +24,8 @@ type peer struct {
 	callee   *service // Nil for an uninstrumented dependency.
 	database string   // The database system, or empty.
 	callRate float64  // Daily mean, per second.
+	// maxAttemptCount, if above 1, lets the caller retry a failed call.
+	maxAttemptCount int
 }
 
 type operation struct {
@@ -76,6 +78,12 @@ func (f *Fleet) buildTopology(r *random) {
 			}
 		}
 	}
+	f.sortServices(entryWeights)
+}
+
+// sortServices puts callers before their callees. entryWeights has each service's share of the external requests, in
+// the previous order.
+func (f *Fleet) sortServices(entryWeights []float64) {
 	slices.SortStableFunc(f.services, func(a, b *service) int { return a.level - b.level })
 	sortedWeights := make([]float64, len(f.services))
 	for index, current := range f.services {
@@ -262,7 +270,9 @@ func (f *Fleet) computeRates() {
 				}
 				endpoint.meanDurationNanos += outbound.probability * callNanos
 			}
-			current.meanDurationNanos += endpoint.meanDurationNanos * endpoint.requestRate / current.requestRate
+			if current.requestRate > 0 {
+				current.meanDurationNanos += endpoint.meanDurationNanos * endpoint.requestRate / current.requestRate
+			}
 		}
 		current.requestRate *= f.tracesPerSecond
 		for _, edge := range current.peers {
