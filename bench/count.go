@@ -86,7 +86,8 @@ func newCountCommand() *cobra.Command {
 				Signal: client.Signal(signal.String()),
 				Start:  time.Unix(totals.startSeconds, 0), End: time.Unix(totals.endSeconds, 0),
 			})
-			fmt.Printf("signal=%s stored_count=%d acknowledged_count=%d\n", signal, storedCount, totals.recordCounts[index])
+			fmt.Printf("signal=%s stored_count=%d acknowledged_count=%d\n", signal, storedCount,
+				totals.recordCounts[index])
 			if err == nil && storedCount != totals.recordCounts[index] {
 				err = fmt.Errorf("the counts of signal=%s differ", signal)
 			}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// preferredIncidentRequestRate, per second, makes a fault on one host of the service observable. If too few services
-	// have it, it is lowered in steps of 1 to minIncidentRequestRate.
+	// preferredIncidentRequestRate, per second, makes a fault on one host of the service observable. If too few
+	// services have it, it is lowered in steps of 1 to minIncidentRequestRate.
 	preferredIncidentRequestRate = 5
 	minIncidentRequestRate       = 1
 	earlierIncidentCount         = 3
@@ -79,7 +79,8 @@ func (w *workload) planIncidents(count int, firstSeed uint64, onset time.Time, d
 		}
 		if requestRate >= minRequestRate && !intersects(names, calledServices) && !intersects(scope, changedServices) {
 			w.faults, plannedCount = append(w.faults, fault), plannedCount+1
-			changedServices, calledServices = append(changedServices, names...), slices.Concat(calledServices, scope, names)
+			changedServices = append(changedServices, names...)
+			calledServices = slices.Concat(calledServices, scope, names)
 		}
 	}
 	return nil
@@ -129,7 +130,8 @@ func (w *workload) planSecondIncident(wideFault *injectedFault, firstSeed uint64
 		}
 		name := fault.Causes[0].Service
 		rank := []float64{min(requestRates[name], preferredIncidentRequestRate), 1, requestRates[name]}
-		if slices.ContainsFunc(w.fleet.ListScope(name), func(name string) bool { return wideFault.FailureRates[name] > 0 }) {
+		isFailing := func(member string) bool { return wideFault.FailureRates[member] > 0 }
+		if slices.ContainsFunc(w.fleet.ListScope(name), isFailing) {
 			rank[1] = 0
 		}
 		if !loadgen.IsSharedComponent(name) && slices.Compare(rank, bestRank) > 0 {

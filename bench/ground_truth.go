@@ -86,7 +86,8 @@ func newGroundTruth(load *workload) groundTruth {
 				truth.faultsByService[service.Name] = append(truth.faultsByService[service.Name], scoped)
 			}
 		}
-		truth.faultsByService[""] = append(truth.faultsByService[""], scopedFault{fault, fleetMinOverlap, neverRequired})
+		truth.faultsByService[""] = append(truth.faultsByService[""],
+			scopedFault{fault, fleetMinOverlap, neverRequired})
 	}
 	return truth
 }

@@ -18,7 +18,8 @@ func planWideWorkload(t *testing.T) (load *workload, wideFaults []*injectedFault
 	if err != nil {
 		t.Fatal(err)
 	}
-	return load, slices.DeleteFunc(slices.Clone(load.faults), func(fault *injectedFault) bool { return !fault.isWide() })
+	return load, slices.DeleteFunc(slices.Clone(load.faults),
+		func(fault *injectedFault) bool { return !fault.isWide() })
 }
 
 func newResult(verdict string, causes ...loadgen.Cause) client.Investigation {
@@ -28,7 +29,8 @@ func newResult(verdict string, causes ...loadgen.Cause) client.Investigation {
 		for key, value := range cause.Attributes {
 			attributes[key] = value
 		}
-		result.Causes = append(result.Causes, client.Cause{Service: cause.Service, Kind: cause.Kind, Attributes: attributes})
+		result.Causes = append(result.Causes,
+			client.Cause{Service: cause.Service, Kind: cause.Kind, Attributes: attributes})
 	}
 	return result
 }
@@ -43,7 +45,8 @@ func TestGroundTruthFollowsTheTimesOfTheFaults(t *testing.T) {
 	}
 	victim := loadgen.Cause{Service: database.SymptomService, Kind: "service"}
 	zoneCause := loadgen.Cause{Service: "any", Kind: "attribute", Attributes: zone.Causes[0].Attributes}
-	otherZone := loadgen.Cause{Service: "any", Kind: "attribute", Attributes: map[string]string{"cloud.availability_zone": "x"}}
+	otherZone := loadgen.Cause{Service: "any", Kind: "attribute",
+		Attributes: map[string]string{"cloud.availability_zone": "x"}}
 	beforeOnset := client.Window{Start: database.start.Add(-time.Minute), End: database.start}
 	for _, testCase := range []struct {
 		name      string
@@ -56,8 +59,10 @@ func TestGroundTruthFollowsTheTimesOfTheFaults(t *testing.T) {
 		{"cause before the onset", database.start, client.Window{}, newFinding(database.Causes[0]), false},
 		{"undecided while too young", database.start.Add(8 * time.Second), client.Window{}, undecided, true},
 		{"healthy once plain", database.start.Add(15 * time.Second), client.Window{}, healthy, false},
-		{"cause once plain", database.start.Add(15 * time.Second), client.Window{}, newFinding(database.Causes[0]), true},
-		{"victim as a cause", database.start.Add(time.Minute), client.Window{}, newFinding(database.Causes[0], victim), false},
+		{"cause once plain", database.start.Add(15 * time.Second), client.Window{}, newFinding(database.Causes[0]),
+			true},
+		{"victim as a cause", database.start.Add(time.Minute), client.Window{},
+			newFinding(database.Causes[0], victim), false},
 		{"undecided about a healthy window", database.end, beforeOnset, undecided, false},
 		{"healthy about a healthy window", database.end, beforeOnset, healthy, true},
 		{"second incident missed", database.end, client.Window{}, newFinding(database.Causes[0]), false},
@@ -93,7 +98,8 @@ func TestIncidentsAreRequiredExactlyInTheScopesThatContainThem(t *testing.T) {
 		expected := truth.getExpectation(request, request.drawnAt)
 		for _, fault := range load.faults {
 			service := fault.Causes[0].Service
-			isRequired := slices.ContainsFunc(expected.required, func(cause loadgen.Cause) bool { return cause.Service == service })
+			isRequired := slices.ContainsFunc(expected.required,
+				func(cause loadgen.Cause) bool { return cause.Service == service })
 			if isRequired != slices.Contains(scope, service) || len(expected.optional)+len(expected.remote) > 0 {
 				t.Errorf("service=%s has expectation=%v, and a fault in %s", name, expected, service)
 			}

@@ -31,14 +31,16 @@ func runWithLog(ctx context.Context, runner *loadgen.Runner) error {
 			for _, totals := range report.Signals {
 				acknowledgedCount += totals.Records
 			}
-			log.Printf("  load: generated %s; acknowledged %d records; backlog %d batches; lag %.1f s; acknowledgement %s",
+			log.Printf("  load: generated %s; acknowledged %d records; backlog %d batches; lag %.1f s; "+
+				"acknowledgement %s",
 				time.Duration(report.End-report.Start).Round(time.Second), acknowledgedCount, report.BacklogBatches,
 				runner.GetMaxLag().Seconds(), runner.TakeRecentLatency())
 			if delay := runner.TakeRecentDelay(); delay.Own > maxGeneratorDelay {
 				log.Printf("  load: THE GENERATOR IS LATE by up to %.1f s for lack of CPU time; use more partitions",
 					delay.Own.Seconds())
 			} else if delay.AfterFullBacklog > maxGeneratorDelay {
-				log.Printf("  load: a full backlog has delayed the generator by up to %.1f s", delay.AfterFullBacklog.Seconds())
+				log.Printf("  load: a full backlog has delayed the generator by up to %.1f s",
+					delay.AfterFullBacklog.Seconds())
 			}
 			if report.Retries > retryCount {
 				log.Printf("  load: %d retries; the last: %s", report.Retries-retryCount, report.LastRetryError)

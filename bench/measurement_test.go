@@ -13,7 +13,9 @@ func TestRefusalsAndWrongAnswersHaveInfiniteLatency(t *testing.T) {
 	for index := range measurements {
 		measurements[index].latency = time.Duration(index+1) * time.Millisecond
 	}
-	measurements[0].outcome, measurements[1].outcome, measurements[2].outcome = outcomeRefused, outcomeFailed, outcomeWrong
+	for index, value := range []outcome{outcomeRefused, outcomeFailed, outcomeWrong} {
+		measurements[index].outcome = value
+	}
 	summary := summarizeMeasurements(measurements, clusterUsage{})
 	if summary.All.P50 != 102 || summary.All.P99 != 200 || !math.IsInf(float64(summary.All.Max), 1) {
 		t.Errorf("all=%s, expected p50 102, p99 200 and an infinite maximum", summary.All)
@@ -31,15 +33,14 @@ func TestStepsAreSummarizedByNode(t *testing.T) {
 		return measurement{latency: latency, timing: parseServerTiming(headerValues)}
 	}
 	summary := summarizeMeasurements([]measurement{
-		newMeasurement(34*time.Millisecond, "total;dur=30", `node;desc="a", method;desc=search, pin;dur=10, store;dur=20`),
+		newMeasurement(34*time.Millisecond, "total;dur=30",
+			`node;desc="a", method;desc=search, pin;dur=10, store;dur=20`),
 		newMeasurement(94*time.Millisecond, "total;dur=90",
 			`node;desc="b", method;desc=projection, pin;dur=5, project;dur=40, project;dur=40, store;dur=5`),
 		newMeasurement(50*time.Millisecond, "total;dur=48"),
 	}, clusterUsage{})
-	breakdown := func() string {
-		summary.isSimultaneous = true
-		return summary.formatBreakdown("test")
-	}()
+	summary.isSimultaneous = true
+	breakdown := summary.formatBreakdown("test")
 	for _, expected := range []string{
 		"| pin | 2 | 5.0 | 10.0 | 7, 12, 12 |\n| project | 1 | 80.0 | 80.0 | 87, 87, 87 |\n" +
 			"| store | 2 | 5.0 | 20.0 | 32, 92, 92 |\n| " + networkStep + " | 3 | 4.0 | 4.0 |",

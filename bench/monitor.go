@@ -70,7 +70,8 @@ func registerClusterURLs(command *cobra.Command) *client.Options {
 
 func newMonitorCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "monitor", Short: "Log the ingest rate and the usage of an existing cluster every 10 s", Args: cobra.NoArgs,
+		Use: "monitor", Short: "Log the ingest rate and the usage of an existing cluster every 10 s",
+		Args: cobra.NoArgs,
 	}
 	options := registerClusterURLs(command)
 	duration := command.Flags().Duration("duration", time.Hour, "time after which to stop")

@@ -135,7 +135,8 @@ func (b *overloadBenchmark) sendRead(ctx context.Context) {
 		_, err = b.job.investigator.Call(ctx, http.MethodGet, "/loki/api/v1/query_range?"+parameters.Encode(), nil, nil)
 	default:
 		parameters.Set("query", fmt.Sprintf(`count by (job) ({job=~".+", x!="%d"})`, unique))
-		_, err = b.job.investigator.Call(ctx, http.MethodGet, "/prometheus/api/v1/query_range?"+parameters.Encode(), nil, nil)
+		_, err = b.job.investigator.Call(ctx, http.MethodGet, "/prometheus/api/v1/query_range?"+parameters.Encode(),
+			nil, nil)
 	}
 	b.current.Load().reads.recordOutcome(time.Since(startTime), err)
 }

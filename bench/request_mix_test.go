@@ -26,7 +26,8 @@ func TestMixHasEveryKindAtItsShareDuringAWideFault(t *testing.T) {
 		}
 		for _, entry := range requestMix {
 			if counts[entry.kind] != 2*entry.percent {
-				t.Errorf("kind=%q has request_count=%d of 200, expected %d%%", entry.kind, counts[entry.kind], entry.percent)
+				t.Errorf("kind=%q has request_count=%d of 200, expected %d%%", entry.kind, counts[entry.kind],
+					entry.percent)
 			}
 		}
 	})
@@ -39,7 +40,8 @@ func TestUnrelatedSymptomsAreOfDistinctHealthyServices(t *testing.T) {
 	}
 	generator, isSeen := newRequestGenerator(load), map[string]bool{}
 	for _, request := range generator.drawUnrelatedSymptoms(200) {
-		if isSeen[request.Service] || request.Symptom.IsZero() || len(generator.truth.faultsByService[request.Service]) > 0 {
+		if isSeen[request.Service] || request.Symptom.IsZero() ||
+			len(generator.truth.faultsByService[request.Service]) > 0 {
 			t.Errorf("request=%+v repeats a service, names no symptom or has a fault in its scope", request)
 		}
 		isSeen[request.Service] = true

@@ -160,7 +160,8 @@ func summarizeLastRequests(measurements []measurement) lastRequests {
 	}
 	for index, m := range slowest {
 		last.KindCounts[m.request.kind]++
-		text := fmt.Sprintf("%.0f ms: %s, service=%q", convertToMilliseconds(m.latency), m.request.kind, m.request.Service)
+		text := fmt.Sprintf("%.0f ms: %s, service=%q", convertToMilliseconds(m.latency), m.request.kind,
+			m.request.Service)
 		if m.timing.node != "" {
 			durations := map[string]float64{}
 			for name, span := range m.getStepSpans() {
@@ -170,7 +171,8 @@ func summarizeLastRequests(measurements []measurement) lastRequests {
 			last.LongestStepCounts[slices.MaxFunc(slices.Collect(maps.Keys(durations)), func(a, b string) int {
 				return cmp.Compare(durations[a], durations[b])
 			})]++
-			text += fmt.Sprintf(", %s on %s; %s", m.timing.method, m.timing.node, formatLargest(durations, 3, "%.0f", 1))
+			text += fmt.Sprintf(", %s on %s; %s", m.timing.method, m.timing.node,
+				formatLargest(durations, 3, "%.0f", 1))
 		}
 		if index < listedLastCount {
 			last.Slowest = append(last.Slowest, text)
@@ -213,7 +215,8 @@ func (r round) formatBreakdown(title string) string {
 		fmt.Fprintf(&text, "| %s | %d | %d | %.0f | %.0f | %s |\n", kind.Name, kind.Latency.Count, kind.CorrectCount,
 			kind.Latency.P50, kind.Latency.P99, formatCounts(kind.MethodCounts))
 	}
-	text.WriteString("\n| Step | Requests | Median, ms | p99 | Nodes finished: half, 90%, last |\n|---|---|---|---|---|\n")
+	text.WriteString("\n| Step | Requests | Median, ms | p99 | Nodes finished: half, 90%, last |\n" +
+		"|---|---|---|---|---|\n")
 	for _, step := range r.Steps {
 		ends := "-"
 		if r.isSimultaneous && step.NodeEnd.Count > 0 {

@@ -152,8 +152,8 @@ func (c coreSeconds) formatRow(name string) string {
 	return "| " + strings.Join(cells, " | ") + " |\n"
 }
 
-const coreTableHeader = "| Cores, % | Computing | System calls | Outside the process | Disk wait | Withheld | Idle |\n" +
-	"|---|---|---|---|---|---|---|\n"
+const coreTableHeader = "| Cores, % | Computing | System calls | Outside the process | Disk wait | Withheld " +
+	"| Idle |\n|---|---|---|---|---|---|---|\n"
 
 // coreUsage is zero for nodes before 0.7.0. Nodes whose URLs have the same host count as one machine.
 type coreUsage struct {
@@ -169,8 +169,9 @@ func computeCoreUsage(periods []nodePeriod) (usage coreUsage) {
 		machines[period.after.host] = coreSeconds{
 			User:   machine.User + period.getIncrease(processCPUMetric, "user"),
 			System: machine.System + period.getIncrease(processCPUMetric, "system"),
-			Busy:   period.getIncrease(machineCPUMetric, "busy"), IOWait: period.getIncrease(machineCPUMetric, "iowait"),
-			Steal: period.getIncrease(machineCPUMetric, "steal"), Idle: period.getIncrease(machineCPUMetric, "idle"),
+			Busy:   period.getIncrease(machineCPUMetric, "busy"),
+			IOWait: period.getIncrease(machineCPUMetric, "iowait"),
+			Steal:  period.getIncrease(machineCPUMetric, "steal"), Idle: period.getIncrease(machineCPUMetric, "idle"),
 		}
 	}
 	for host, machine := range machines {

@@ -17,10 +17,13 @@ func newNodeSample(host string, seconds int64, userSeconds, busySeconds, idleSec
 }
 
 func TestNodesOfOneHostShareItsMachine(t *testing.T) {
-	before := clusterSample{newNodeSample("a", 0, 0, 0, 0), newNodeSample("a", 0, 0, 0, 0), newNodeSample("b", 0, 0, 0, 0)}
-	after := clusterSample{newNodeSample("a", 1, 1, 3, 1), newNodeSample("a", 1, 1, 3, 1), newNodeSample("b", 1, 1, 1, 3)}
+	before := clusterSample{newNodeSample("a", 0, 0, 0, 0), newNodeSample("a", 0, 0, 0, 0),
+		newNodeSample("b", 0, 0, 0, 0)}
+	after := clusterSample{newNodeSample("a", 1, 1, 3, 1), newNodeSample("a", 1, 1, 3, 1),
+		newNodeSample("b", 1, 1, 1, 3)}
 	expected := coreUsage{
-		Total: coreSeconds{User: 3, Busy: 4, Idle: 4}, Busiest: coreSeconds{User: 2, Busy: 3, Idle: 1}, BusiestHost: "a",
+		Total: coreSeconds{User: 3, Busy: 4, Idle: 4}, Busiest: coreSeconds{User: 2, Busy: 3, Idle: 1},
+		BusiestHost: "a",
 	}
 	if actual := computeUsage(before, after).Cores; actual != expected {
 		t.Errorf("cores=%+v, expected %+v", actual, expected)

@@ -10,7 +10,8 @@ func TestStepTimerChargesForwardingOnlyWithTheTimeOutsideTheCoordinator(t *testi
 	synctest.Test(t, func(t *testing.T) {
 		ctx, timer := WithStepTimer(t.Context())
 		time.Sleep(2 * time.Millisecond)
-		remoteContext, endAttempt := (&Service{nodeName: "node-7", stepDurations: newStepDurations(nil)}).startAttempt(ctx)
+		service := &Service{nodeName: "node-7", stepDurations: newStepDurations(nil)}
+		remoteContext, endAttempt := service.startAttempt(ctx)
 		time.Sleep(30 * time.Millisecond)
 		endStep(remoteContext, "pin")
 		setMethod(remoteContext, "projection")
@@ -19,7 +20,8 @@ func TestStepTimerChargesForwardingOnlyWithTheTimeOutsideTheCoordinator(t *testi
 		endAttempt()
 		time.Sleep(time.Millisecond)
 		endStep(ctx, "forward")
-		const expected = `node;desc="node-7", method;desc=projection, pin;dur=30.000, store;dur=5.000, forward;dur=3.000`
+		const expected = `node;desc="node-7", method;desc=projection, ` +
+			`pin;dur=30.000, store;dur=5.000, forward;dur=3.000`
 		if actual := timer.FormatServerTiming(); actual != expected {
 			t.Errorf("FormatServerTiming() = %s, expected %s", actual, expected)
 		}

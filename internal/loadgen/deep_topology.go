@@ -30,7 +30,7 @@ func IsSharedComponent(name string) bool {
 	return name == identityServiceName || name == resolverServiceName || name == sharedDatabaseName
 }
 
-// getDomainTier puts the first domain in the last tier, a tenth of the domains in the middle one and the rest in tier 0.
+// getDomainTier puts the first domain in the last tier, a tenth of the domains in tier 1 and the rest in tier 0.
 func getDomainTier(domainIndex, domainCount int) int {
 	switch {
 	case domainIndex == 0:

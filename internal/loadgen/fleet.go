@@ -45,8 +45,8 @@ type Config struct {
 	SpansPerSecond float64 // Daily mean. Default: 100 per service.
 	LogsPerSecond  float64 // Daily mean. Default: 375 per service.
 	SeriesPerHost  int     // Default: 500. The 30 to 60 request and resource series are always present.
-	// HasDeepGraph makes domains call each other, share an identity service, a database and a resolver, and retry failed
-	// calls. It needs 8 services.
+	// HasDeepGraph makes domains call each other, share an identity service, a database and a resolver, and retry
+	// failed calls. It needs 8 services.
 	HasDeepGraph bool
 }
 

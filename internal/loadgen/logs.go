@@ -55,7 +55,8 @@ func (e *encoder) addBackgroundFaultLines(state *hostState, times model.TimeRang
 			continue
 		}
 		for range e.drawPoisson(active.backgroundLogRate * time.Duration(endNanos-startNanos).Seconds()) {
-			e.lines = append(e.lines, logLine{startNanos + e.Int64N(endNanos-startNanos), active.backgroundTemplate, nil})
+			e.lines = append(e.lines,
+				logLine{startNanos + e.Int64N(endNanos-startNanos), active.backgroundTemplate, nil})
 		}
 	}
 }

@@ -116,7 +116,9 @@ func (s slowStore) RoundTrip(*http.Request) (*http.Response, error) {
 func TestRunnerDoesNotBlameItselfForTheDelayOfAFullBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := RunOptions{
-			Client:          client.Options{URLs: []string{"http://store.invalid"}, Transport: slowStore(400 * time.Millisecond)},
+			Client: client.Options{
+				URLs: []string{"http://store.invalid"}, Transport: slowStore(400 * time.Millisecond),
+			},
 			MaxBacklogBytes: 1,
 		}
 		options.WorkerCount = 1

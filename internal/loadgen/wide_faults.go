@@ -9,7 +9,7 @@ import (
 
 // The scenarios that degrade a large part of a fleet with Config.HasDeepGraph.
 const (
-	// ScenarioSharedDatabase slows the queries of a fifth of the services, and cancels 30 to 60% at a statement timeout.
+	// ScenarioSharedDatabase slows the queries of a fifth of the services, and cancels 30 to 60% at a timeout.
 	ScenarioSharedDatabase Scenario = "shared_database"
 	// ScenarioAuthentication slows the identity service, and fails 30 to 60% of its requests.
 	ScenarioAuthentication Scenario = "authentication"

@@ -36,12 +36,14 @@ func TestWideFaultsReachAThirdOfADeepFleet(t *testing.T) {
 		}
 		for _, scenario := range WideScenarios {
 			incident, affectedCount := planWideIncident(t, fleet, scenario), 0
+			isFailing := func(s *service) bool { return incident.FailureRates[s.name] > 0 }
 			for _, current := range fleet.services {
-				if slices.ContainsFunc(current.listScope(), func(s *service) bool { return incident.FailureRates[s.name] > 0 }) {
+				if slices.ContainsFunc(current.listScope(), isFailing) {
 					affectedCount++
 				}
 			}
-			t.Logf("service_count=%d depth=%d scenario=%s: affected_count=%d", serviceCount, maxDepth, scenario, affectedCount)
+			t.Logf("service_count=%d depth=%d scenario=%s: affected_count=%d", serviceCount, maxDepth, scenario,
+				affectedCount)
 			if 3*affectedCount < serviceCount {
 				t.Errorf("scenario=%s affects %d of service_count=%d", scenario, affectedCount, serviceCount)
 			}
@@ -61,7 +63,8 @@ func TestWideFaultsFailSpansAtTheirStatedRates(t *testing.T) {
 		streams := collectBatches(t, fleet, options)
 		var expectedCount, failureCount, resolverLineCount float64
 		for name, rate := range incident.FailureRates {
-			if scenario != ScenarioAuthentication || name == identityServiceName { // Its callers have the usual error types.
+			// The callers of the identity service have the usual error types.
+			if scenario != ScenarioAuthentication || name == identityServiceName {
 				expectedCount += rate * duration.Seconds()
 			}
 		}
