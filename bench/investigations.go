@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -271,15 +272,8 @@ func (b *mainJob) waitForFirstWindow(ctx context.Context) error {
 		if err := b.runner.WaitUntilLive(ctx); err != nil {
 			return err
 		}
-		log.Print("compacting the backfill")
-		if err := b.client.Compact(ctx); err != nil {
+		if err := b.warmUp(ctx); err != nil {
 			return err
-		}
-		if len(b.cases) > 0 && b.cases[0] != wideCase { // That case waits for its onset.
-			log.Printf("live ingest for %s", b.warmup)
-			if err := admission.Sleep(ctx, b.warmup); err != nil {
-				return err
-			}
 		}
 	}
 	if err := admission.Sleep(ctx, time.Until(b.load.liveStart.Add(b.load.getHistoryLength()))); err != nil {
@@ -290,4 +284,22 @@ func (b *mainJob) waitForFirstWindow(ctx context.Context) error {
 		fmt.Printf("Stored: %s\n", formatTiers(status))
 	}
 	return err
+}
+
+// warmUp compacts the backfill and waits for --warmup. With wide faults, it ends in time for the first one.
+func (b *mainJob) warmUp(ctx context.Context) error {
+	warmupContext := ctx
+	if index := slices.IndexFunc(b.load.faults, (*injectedFault).isWide); index >= 0 {
+		var cancel context.CancelFunc
+		deadline := b.load.faults[index].start.Add(-healthyRoundLead - b.roundInterval)
+		warmupContext, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	log.Print("compacting the backfill")
+	if err := b.client.Compact(warmupContext); err != nil && warmupContext.Err() == nil {
+		return err
+	}
+	log.Printf("live ingest for up to %s", b.warmup)
+	_ = admission.Sleep(warmupContext, b.warmup) // Only the end of ctx is an error.
+	return ctx.Err()
 }

@@ -200,8 +200,7 @@ func replayCorpus(
 		group.Go(func() error {
 			for index, request := range queue {
 				url := urls[(queueIndex+index)%len(urls)]
-				if err := postWithRetries(ctx, transport, url, protocolHeaders[format], request,
-					&latencies); err != nil {
+				if err := postWithRetries(ctx, transport, url, protocolHeaders[format], request, &latencies); err != nil {
 					return err
 				}
 			}
@@ -221,8 +220,7 @@ func postWithRetries(
 ) error {
 	startTime := time.Now()
 	err := postBatch(ctx, transport, url, header, batch)
-	for errors.Is(err, errRefused) && time.Since(startTime) < retryTimeout &&
-		admission.Sleep(ctx, refusalDelay) == nil {
+	for errors.Is(err, errRefused) && time.Since(startTime) < retryTimeout && admission.Sleep(ctx, refusalDelay) == nil {
 		err = postBatch(ctx, transport, url, header, batch)
 	}
 	if err == nil {

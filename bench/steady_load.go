@@ -147,8 +147,7 @@ func (l *steadyLoad) addToGatewayBatch(signal model.Signal, batch steadyBatch) (
 	pending := &l.gatewayBatches[signal]
 	pending.sendTimeNanos = cmp.Or(pending.sendTimeNanos, batch.sendTimeNanos)
 	pending.body, pending.recordCount = append(pending.body, batch.body...), pending.recordCount+batch.recordCount
-	if pending.recordCount >= l.batchRecordCount ||
-		batch.sendTimeNanos-pending.sendTimeNanos >= int64(gatewayBatchTimeout) {
+	if pending.recordCount >= l.batchRecordCount || batch.sendTimeNanos-pending.sendTimeNanos >= int64(gatewayBatchTimeout) {
 		l.gatewayBatchCount++
 		full, *pending = *pending, steadyBatch{connectionIndex: l.gatewayBatchCount}
 	}
@@ -172,10 +171,7 @@ func (l *steadyLoad) send(ctx context.Context, targets []*steadyTarget) (int64, 
 	_, err = fleet.Generate(ctx, loadgen.GenerateOptions{
 		Times:        model.TimeRange{Start: startTime.UnixNano(), End: startTime.Add(l.duration).UnixNano()},
 		ConstantRate: true, Partition: loadgen.Partition{Count: l.partitionCount}, WorkerCount: steadyGeneratorCount,
-		BeforeTick: func(endNanos int64) bool {
-			return admission.Sleep(ctx,
-				time.Until(time.Unix(0, endNanos))) == nil
-		},
+		BeforeTick: func(endNanos int64) bool { return admission.Sleep(ctx, time.Until(time.Unix(0, endNanos))) == nil },
 	}, func(generated *loadgen.Batch) error {
 		batch, err := l.convertBatch(generated)
 		if err != nil || batch.recordCount == 0 {
