@@ -65,6 +65,20 @@ func TestAnalysisTakesEffectAtTheNextEpochAndStaysWithItsPins(t *testing.T) {
 	}
 }
 
+func TestExtendedPinKeepsItsAnalysis(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(f.buildPublication(1))
+	f.seal(time.Second)
+	pinned := f.pin(2 * time.Hour)
+	f.mustApply(Command{ExtendPin: &ExtendPinCommand{
+		Tenant: testTenant, Pin: f.parseID(pinned.ID).CatalogIndex, Lease: 7 * model.Day, MaxCount: 1, Holder: "incident",
+	}})
+	for range 6 {
+		f.seal(model.Day)
+		f.expectTick(pinned.ID, 1)
+	}
+}
+
 func TestOnlyALaterTickOfARecentEpochIsPublished(t *testing.T) {
 	f := newFixture(t)
 	earlierEpoch := f.buildPublication(9)
@@ -124,4 +138,17 @@ func TestImportEndsAnalyses(t *testing.T) {
 	f.seal(time.Second)
 	f.expectTick("", 0)
 	f.expectTick(pinned.ID, 1)
+}
+
+func TestRecoveryEndsAnalyses(t *testing.T) {
+	f := newFixture(t)
+	f.mustApply(f.buildPublication(1))
+	f.seal(time.Second)
+	inFlight := f.buildPublication(2)
+	f.mustApply(Command{Recover: &RecoverCommand{Nodes: []model.NodeID{1, 2}, IsCatalogRecovered: true}})
+	f.expectError(inFlight, model.CodeConflict)
+	f.expectTick("", 0)
+	f.mustApply(f.buildPublication(2))
+	f.seal(time.Second)
+	f.expectTick("", 2)
 }
