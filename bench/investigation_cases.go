@@ -25,7 +25,7 @@ const (
 	wideCase         = "wide"
 )
 
-// investigationCases is the default of --cases, or wideCase is with --wide-faults. docs/benchmarks.md describes them.
+// investigationCases is the default of --cases without --wide-faults. docs/benchmarks.md describes them.
 var investigationCases = []string{
 	"first", "own", "service", "default", "idle", "cold", "alone", "shifted", "long", "mixed", "symptoms", "users",
 	"sustained", "session", "kill",

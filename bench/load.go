@@ -36,7 +36,7 @@ func runWithLog(ctx context.Context, runner *loadgen.Runner) error {
 				time.Duration(report.End-report.Start).Round(time.Second), acknowledgedCount, report.BacklogBatches,
 				runner.GetMaxLag().Seconds(), runner.TakeRecentLatency())
 			if delay := runner.TakeRecentDelay(); delay.Own > maxGeneratorDelay {
-				log.Printf("  load: THE GENERATOR IS LATE by up to %.1f s for lack of CPU time; use more partitions",
+				log.Printf("  load: THE GENERATOR IS LATE by up to %.1f s for lack of CPU time",
 					delay.Own.Seconds())
 			} else if delay.AfterFullBacklog > maxGeneratorDelay {
 				log.Printf("  load: a full backlog has delayed the generator by up to %.1f s",

@@ -96,10 +96,7 @@ func (f *Fleet) Generate(ctx context.Context, options GenerateOptions, emit func
 		return 0, model.Errorf(model.CodeInvalidArgument, "start=%s must be after 1970 and before end=%s",
 			model.Time(options.Times.Start), model.Time(options.Times.End))
 	}
-	simulation := &simulator{
-		random: newRandom(), fleet: f, partition: options.Partition,
-		faults: make([][]hostFault, len(f.hosts)), pendingSpans: make([][]span, len(f.hosts)),
-	}
+	simulation := &simulator{fleet: f, partition: options.Partition, faults: make([][]hostFault, len(f.hosts))}
 	restarts := make([][]restart, len(f.hosts))
 	for _, incident := range options.Incidents {
 		simulation.surges = append(simulation.surges, incident.surges...)
@@ -153,19 +150,26 @@ func (s *simulator) runTicks(ctx context.Context, options *GenerateOptions, disp
 	for _, current := range selectElements(s.fleet.hosts, s.partition.containsHost) {
 		hostsBySlot[getSlot(current.metricOffset)] = append(hostsBySlot[getSlot(current.metricOffset)], current)
 	}
+	pendingSpans := make([][]span, len(s.fleet.hosts))
 	flushHosts := func(hosts []*host, endNanos int64, isLast bool) {
 		for _, current := range hosts {
-			dispatch(flushJob{current, endNanos, s.takeSpans(current, endNanos), isLast})
+			job := flushJob{host: current, endNanos: endNanos, isLast: isLast}
+			job.spans, pendingSpans[current.index] = splitSpans(pendingSpans[current.index], endNanos)
+			dispatch(job)
 		}
 	}
-	endNanos := options.Times.End
-	for tickNanos := -model.FloorTime(-options.Times.Start,
-		tickInterval); tickNanos < endNanos; tickNanos += tickInterval {
+	startNanos, endNanos := -model.FloorTime(-options.Times.Start, tickInterval), options.Times.End
+	pipeline := startTickPipeline(*s, options, startNanos, runtime.GOMAXPROCS(0))
+	defer pipeline.waitForChunks()
+	for tickNanos := startNanos; tickNanos < endNanos; tickNanos += tickInterval {
 		if ctx.Err() != nil || (options.BeforeTick != nil && !options.BeforeTick(tickNanos+tickInterval)) {
 			endNanos = tickNanos
 			break
 		}
-		s.simulateTick(tickNanos, !options.ConstantRate)
+		// A span ends after the start of its trace, so no flush contains one of a later tick.
+		if (tickNanos-startNanos)%(ticksPerChunk*tickInterval) == 0 {
+			pipeline.appendNextChunk(pendingSpans)
+		}
 		if flushNanos := tickNanos + tickInterval; flushNanos < endNanos {
 			flushHosts(hostsBySlot[getSlot(flushNanos)], flushNanos, false)
 		}

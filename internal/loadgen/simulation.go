@@ -47,14 +47,14 @@ type span struct {
 // depend on the partition.
 type simulator struct {
 	*random
-	fleet        *Fleet
-	surges       []surge
-	faults       [][]hostFault // By host index.
-	pendingSpans [][]span      // By host index.
-	partition    Partition
-	loadFactor   float64
-	trace        span // The trace ID, start and attributes of the current trace.
-	retryCount   int  // Of the current trace.
+	fleet      *Fleet
+	surges     []surge
+	faults     [][]hostFault // By host index.
+	spans      []hostSpan
+	partition  Partition
+	loadFactor float64
+	trace      span // The trace ID, start and attributes of the current trace.
+	retryCount int  // Of the current trace.
 }
 
 // computeLoadFactor returns the ratio of the traffic at timeNanos to its daily mean.
@@ -105,7 +105,7 @@ func (s *simulator) startSpan(endpoint *operation, parentID uint64, startNanos i
 func (s *simulator) finishSpan(owner *host, finishedSpan *span, endNanos int64) (int64, outcome) {
 	finishedSpan.endNanos = endNanos
 	if s.partition.containsHost(owner) {
-		s.pendingSpans[owner.index] = append(s.pendingSpans[owner.index], *finishedSpan)
+		s.spans = append(s.spans, hostSpan{*finishedSpan, owner.index})
 	}
 	return endNanos, finishedSpan.outcome
 }
@@ -215,10 +215,9 @@ func (s *simulator) simulateCall(owner *host, client *span) (int64, outcome) {
 	return s.finishSpan(owner, client, nowNanos+delayNanos)
 }
 
-// takeSpans removes and returns the spans of owner that end before endNanos.
-func (s *simulator) takeSpans(owner *host, endNanos int64) []span {
-	pending := s.pendingSpans[owner.index]
-	finishedSpans, remaining := pending[:0], make([]span, 0, len(pending)+len(pending)/4)
+// splitSpans divides pending, whose memory it reuses, into the spans that end before endNanos and the others.
+func splitSpans(pending []span, endNanos int64) (finishedSpans, remaining []span) {
+	finishedSpans, remaining = pending[:0], make([]span, 0, len(pending)+len(pending)/4)
 	for index := range pending {
 		if pending[index].endNanos < endNanos {
 			finishedSpans = append(finishedSpans, pending[index])
@@ -226,6 +225,5 @@ func (s *simulator) takeSpans(owner *host, endNanos int64) []span {
 			remaining = append(remaining, pending[index])
 		}
 	}
-	s.pendingSpans[owner.index] = remaining
-	return finishedSpans
+	return finishedSpans, remaining
 }
