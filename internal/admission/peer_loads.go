@@ -52,16 +52,31 @@ func (c *Controller) SetPeerLoads(encodedLoads []byte) {
 	}
 }
 
-// GetPeerLoad returns the Load in the last heartbeat of any node, or the zero value if none is known.
-func (c *Controller) GetPeerLoad(id model.NodeID) Load {
+// ListPeerLoads returns the Load in the last heartbeat of each node. The caller must not modify the result.
+func (c *Controller) ListPeerLoads() map[model.NodeID]Load {
 	if c == nil {
-		return Load{}
+		return nil
 	}
 	if peers := c.loads.peers.Load(); peers != nil && time.Since(peers.receivedAt) < maxPeerLoadAge {
-		return peers.loads[id]
+		return peers.loads
 	}
-	return Load{}
+	return nil
 }
+
+// ListReadLoads returns a number for each node by which reads choose among replicas: Load.Busy, and more if it is behind.
+func (c *Controller) ListReadLoads() map[model.NodeID]float64 {
+	const behindLoad = 0.35
+	loads := map[model.NodeID]float64{}
+	for id, load := range c.ListPeerLoads() {
+		if loads[id] = load.Busy; load.IsBehind() {
+			loads[id] += behindLoad
+		}
+	}
+	return loads
+}
+
+// GetPeerLoad returns the element of ListPeerLoads for any node, or the zero value.
+func (c *Controller) GetPeerLoad(id model.NodeID) Load { return c.ListPeerLoads()[id] }
 
 // GetPeerLoad is Controller.GetPeerLoad with the Controller of ctx.
 func GetPeerLoad(ctx context.Context, id model.NodeID) Load {

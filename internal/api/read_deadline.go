@@ -17,7 +17,7 @@ const (
 	// readTimeout is the time after which a read without a response is refused, once reads have a backlog on any node.
 	readTimeout = 40 * time.Second
 	// maxOverdueCount reads of a tenant continue after readTimeout, the oldest first, so that some finish. None does
-	// under admission.PressureStarved.
+	// while the cluster is starved.
 	maxOverdueCount      = 4
 	overdueCheckInterval = time.Second
 )
@@ -40,9 +40,8 @@ func (r *Router) serveWithDeadline(
 			} else if isExempt = r.overdueReads.Acquire(ctx, tenant, 1) == nil; isExempt {
 				context.AfterFunc(ctx, func() { r.overdueReads.Release(tenant, 1) })
 			}
-			pressure := r.options.GetPressure()
-			isRefused := pressure == admission.PressureStarved ||
-				!isExempt && (pressure == admission.PressureBacklog || admittedRequest.CheckBacklog() != nil)
+			load := r.options.GetLoad()
+			isRefused := load.IsStarved() || !isExempt && (load.IsOverloaded() || admittedRequest.CheckBacklog() != nil)
 			if isRefused && ctx.Err() == nil && response.settleOutcome(responseRefused) {
 				cancel()
 			}

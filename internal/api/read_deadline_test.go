@@ -13,23 +13,25 @@ import (
 
 func TestOnlyQueuedReadsWithoutAResponseMissTheirDeadline(t *testing.T) {
 	const requestCount, readDuration = 20, 2 * time.Minute
+	idle, backlog := admission.ClusterLoad{NodeCount: 3}, admission.ClusterLoad{NodeCount: 3, BacklogCount: 1}
+	starved := admission.ClusterLoad{NodeCount: 3, BehindCount: 2}
 	for _, testCase := range []struct {
 		name                string
 		workingBytes        int64 // The reads that fit the pool run at once.
 		isStreamed          bool
-		pressure            admission.Pressure
+		load                admission.ClusterLoad
 		expectedAnswerCount int
 	}{
-		{"backlog", 20 << 20, false, admission.PressureNone, maxOverdueCount},
-		{"slow reads without a backlog", 1, false, admission.PressureHigh, requestCount},
-		{"backlog on another node", 1, false, admission.PressureBacklog, maxOverdueCount},
-		{"starved cluster", 1, false, admission.PressureStarved, 0},
-		{"streams with a backlog", 20 << 20, true, admission.PressureStarved, requestCount},
+		{"backlog", 20 << 20, false, idle, maxOverdueCount},
+		{"slow reads without a backlog", 1, false, idle, requestCount},
+		{"backlog on another node", 1, false, backlog, maxOverdueCount},
+		{"starved cluster", 1, false, starved, 0},
+		{"streams with a backlog", 20 << 20, true, starved, requestCount},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			router := NewRouter(Options{
-				Admission:   admission.NewController(admission.Options{MemoryBytes: 1 << 30}),
-				GetPressure: func() admission.Pressure { return testCase.pressure },
+				Admission: admission.NewController(admission.Options{MemoryBytes: 1 << 30}),
+				GetLoad:   func() admission.ClusterLoad { return testCase.load },
 			})
 			serve := func(writer http.ResponseWriter, request *http.Request) error {
 				if testCase.isStreamed {

@@ -50,8 +50,8 @@ type Options struct {
 	Keyring         *auth.Keyring         // Nil accepts every request, unless there are Users.
 	Users           *auth.Users           // Optional.
 	Audit           *audit.Log            // Optional.
-	// GetPressure returns that of the cluster. Nil means admission.PressureNone.
-	GetPressure func() admission.Pressure
+	// GetLoad is admission.Controller.GetClusterLoad. Nil means an idle cluster.
+	GetLoad func() admission.ClusterLoad
 	// LoopbackOnly refuses other Host headers, so that a web page cannot reach the node by DNS rebinding.
 	LoopbackOnly bool
 	Registerer   prometheus.Registerer // Optional.
@@ -74,8 +74,8 @@ type Router struct {
 
 // NewRouter returns a Router that serves only /ready.
 func NewRouter(options Options) *Router {
-	if options.GetPressure == nil {
-		options.GetPressure = func() admission.Pressure { return admission.PressureNone }
+	if options.GetLoad == nil {
+		options.GetLoad = func() admission.ClusterLoad { return admission.ClusterLoad{} }
 	}
 	factory := promauto.With(options.Registerer)
 	router := &Router{

@@ -30,6 +30,7 @@ type List struct {
 	mutex      sync.Mutex
 	deadlines  map[model.NodeID][Unreachable + 1]time.Time // By Penalty.
 	reads      readLatencies
+	loads      map[model.NodeID]float64
 	shedShares map[model.NodeID]ShedShare
 }
 

@@ -10,7 +10,7 @@ import (
 
 // A read of many nodes waits for the busiest. A node leaves its first reads to others at a load of minSheddingLoad, and
 // of minLoadExcess above the median, and all of them at sheddingRange more. The other nodes keep their cached values.
-const minSheddingLoad, minLoadExcess, sheddingRange = 0.3, 0.1, 0.2
+const minSheddingLoad, minLoadExcess, sheddingRange = 0.6, 0.15, 0.3
 
 // ShedShare is the share, from 0 to 1, of a node's reads that should go to another replica.
 type ShedShare float64
@@ -21,7 +21,7 @@ func (s ShedShare) Contains(key uint64) bool {
 	return float64(key*goldenRatio>>11) < math.Ldexp(float64(s), 53)
 }
 
-// SetLoads replaces the loads of the nodes, each an admission.Load.GetTotal.
+// SetLoads replaces the loads of the nodes, which are the result of admission.Controller.ListReadLoads.
 func (l *List) SetLoads(loads map[model.NodeID]float64) {
 	shares, sortedLoads := make(map[model.NodeID]ShedShare, len(loads)), slices.Sorted(maps.Values(loads))
 	for node, load := range loads {
@@ -30,13 +30,19 @@ func (l *List) SetLoads(loads map[model.NodeID]float64) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.shedShares = shares
+	l.loads, l.shedShares = loads, shares
 }
 
-// GetShedShare returns 0 and false for a node that the last SetLoads has omitted.
-func (l *List) GetShedShare(node model.NodeID) (_ ShedShare, hasLoad bool) {
+// GetLoads returns the argument of the last SetLoads. The caller must not modify it.
+func (l *List) GetLoads() map[model.NodeID]float64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	share, hasLoad := l.shedShares[node]
-	return share, hasLoad
+	return l.loads
+}
+
+// GetShedShare returns 0 for a node that the last SetLoads has omitted.
+func (l *List) GetShedShare(node model.NodeID) ShedShare {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.shedShares[node]
 }

@@ -97,18 +97,6 @@ func (c *Client) CheckDegradation() error {
 	return nil
 }
 
-// ChooseIdleNode returns a random node that can take a request for which this one is too busy, or the zero Peer.
-func (c *Client) ChooseIdleNode() model.Peer {
-	avoided := c.options.Transport.GetAvoidanceList()
-	if ownShare, _ := avoided.GetShedShare(c.Self().ID); !ownShare.Contains(rand.Uint64()) {
-		return model.Peer{}
-	}
-	return chooseRandomPeer(slices.DeleteFunc(c.state.ListNodes(), func(node *catalog.Node) bool {
-		share, hasLoad := avoided.GetShedShare(node.ID)
-		return !hasLoad || share > 0 || node.Draining || node.GetPenalty(avoided) != avoidance.None
-	}))
-}
-
 // ChooseSubstitute returns a random node that can take a request while this one fails CheckDegradation, or the zero Peer.
 func (c *Client) ChooseSubstitute() model.Peer {
 	if c.CheckDegradation() == nil {

@@ -59,22 +59,6 @@ func TestDegradedNodeHandsOverAndRecovers(t *testing.T) {
 	}
 }
 
-func TestOnlyABusyNodeChoosesAnIdleOne(t *testing.T) {
-	t.Parallel()
-	nodes, _ := startCatalogWithSlowNode(t)
-	busyNode, idleNode := nodes[0], nodes[1]
-	loads := map[model.NodeID]float64{busyNode.Self().ID: 0.9, idleNode.Self().ID: 0.1, 100: 0.1} // The third node has no report.
-	for _, node := range nodes {
-		node.options.Transport.GetAvoidanceList().SetLoads(loads)
-	}
-	waitUntil(t, "the choice of the idle node", func() bool { return busyNode.ChooseIdleNode() == idleNode.Self() })
-	for range 20 {
-		if chosen, other := busyNode.ChooseIdleNode(), idleNode.ChooseIdleNode(); chosen == nodes[2].Self() || other.ID != 0 {
-			t.Fatalf("the busy node chose %v and the idle one %v, expected %v and none", chosen, other, idleNode.Self())
-		}
-	}
-}
-
 func TestReleaseSkipsADegradedNodeWhichStillRefusesTheSnapshot(t *testing.T) {
 	t.Parallel()
 	nodes, slowNodeID := startCatalogWithSlowNode(t)

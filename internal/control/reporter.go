@@ -73,6 +73,7 @@ func (c *reporter) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 	c.refusals.removeKeysBefore(now.Add(-livenessTimeout)) // A leader can fail before it seals them.
 	c.observations.Store(&grant.Observations)
 	c.options.Admission.SetPeerLoads(grant.Loads)
+	c.options.Transport.GetAvoidanceList().SetLoads(c.options.Admission.ListReadLoads())
 	c.renewLease(grant, now)
 	if grant.ClusterTime != 0 {
 		c.clock.SetTime(grant.ClusterTime)

@@ -1,7 +1,9 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,87 +13,104 @@ import (
 )
 
 const (
-	// analysisTimeout bounds an analysis with the wait for its turn.
-	analysisTimeout = 30 * time.Second
-	// requestTimeout bounds all waits and attempts of a request on all nodes, apart from its wait for coverage. It ends
-	// before the rollups forget the epoch of a new snapshot, after which a delayed investigation would need rows and
+	// requestTimeout bounds all waits and attempts of a request on all nodes during overload, apart from its wait for coverage.
+	// It ends before the rollups forget the epoch of a new snapshot, after which a delayed investigation would need rows and
 	// delay the others further.
-	requestTimeout = limitQueueTimeout + analysisTimeout
+	requestTimeout = 40 * time.Second
 	// minStoreTimeout is the time for storing a result that remains after an analysis of any duration.
 	minStoreTimeout = 3 * time.Second
+	// slowRequestLatency is the latency from which a request counts as delayed by an overdue one.
+	slowRequestLatency = 2 * time.Second
 )
 
-// errAnalysisTimeout is CodeRateLimited, which no layer repeats on another node.
-var errAnalysisTimeout = model.Errorf(model.CodeRateLimited,
-	"the analysis exceeded timeout=%s while the cluster is overloaded; a retry reuses the rebuilt rollups", analysisTimeout)
+// errRequestTimeout is CodeRateLimited, which no layer repeats on another node.
+var errRequestTimeout = model.Errorf(model.CodeRateLimited,
+	"the request exceeded timeout=%s while the cluster is overloaded; a retry reuses the rebuilt rollups", requestTimeout)
 
-// runWithDeadline cancels analyze once it hasDeadline and has run for analysisTimeout, or requestTimeout has passed
-// since receivedAt, and then returns no result. So an investigation that always needs longer, or waits for the bucket,
-// can succeed.
+// deadlines ends the overdue requests of a node while the cluster is overloaded. The oldest of a tenant is exempt while the
+// node delays no other request, so that one that always needs longer can succeed.
+type deadlines struct {
+	searches *searchQueues
+
+	mutex        sync.Mutex
+	overdue      map[string][]context.Context // By tenant, the oldest first.
+	slowAnswerAt time.Time                    // When a request last succeeded after slowRequestLatency.
+}
+
+// runWithDeadline returns no result of compute if the deadline ends it, requestTimeout after receivedAt or later.
 func runWithDeadline[Result any](
-	ctx context.Context, receivedAt time.Time, hasDeadline func() bool, analyze func(context.Context) (*Result, error),
+	ctx context.Context, d *deadlines, tenant string, receivedAt time.Time, compute func(context.Context) (*Result, error),
 ) (*Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := cancelWhenOverdue(ctx, cancel, min(analysisTimeout, requestTimeout-time.Since(receivedAt)), hasDeadline)
+	timer := time.AfterFunc(requestTimeout-time.Since(receivedAt), func() {
+		defer d.addOverdue(ctx, tenant)()
+		cancelOnceDue(ctx, cancel, func() bool { return d.hasDeadline(ctx, tenant) })
+	})
 	defer timer.Stop()
-	result, err := analyze(ctx)
+	result, err := compute(ctx)
 	if cause := context.Cause(ctx); cause != nil {
 		return nil, cause
+	}
+	if err == nil && time.Since(receivedAt) > slowRequestLatency {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.slowAnswerAt = time.Now()
 	}
 	return result, err
 }
 
-// cancelWhenOverdue cancels ctx with errAnalysisTimeout at the first time after timeout at which hasDeadline is true.
-func cancelWhenOverdue(
-	ctx context.Context, cancel context.CancelCauseFunc, timeout time.Duration, hasDeadline func() bool,
-) *time.Timer {
-	return time.AfterFunc(timeout, func() {
-		for ctx.Err() == nil && !hasDeadline() {
-			_ = admission.Sleep(ctx, time.Second) // The loop checks ctx.
-		}
-		cancel(errAnalysisTimeout)
-	})
-}
-
-// runOverview is runWithDeadline among the overviews of tenant. After restarts, those under earlier snapshots need rows in
-// place of rollups, and the ones that have gathered during the fault would delay each other and all reads for minutes.
-func (s *Service) runOverview(
-	ctx context.Context, tenant string, compute func(context.Context) (*Overview, error),
-) (*Overview, error) {
-	s.overviews.addCount(tenant, 1)
-	defer s.overviews.addCount(tenant, -1)
-	hasDeadline := func() bool {
-		return s.limits.getPressure() == admission.PressureStarved || s.overviews.hasSeveral(tenant) && s.limits.isOverloaded()
+// cancelOnceDue cancels ctx with errRequestTimeout as soon as hasDeadline is true.
+func cancelOnceDue(ctx context.Context, cancel context.CancelCauseFunc, hasDeadline func() bool) {
+	for ctx.Err() == nil && !hasDeadline() {
+		_ = admission.Sleep(ctx, time.Second) // The loop checks ctx.
 	}
-	return runWithDeadline(ctx, time.Now(), hasDeadline, compute)
+	cancel(errRequestTimeout)
 }
 
-// GetOverview is Engine.GetOverview with a deadline.
+func (d *deadlines) addOverdue(ctx context.Context, tenant string) (remove func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.overdue == nil {
+		d.overdue = map[string][]context.Context{}
+	}
+	d.overdue[tenant] = append(d.overdue[tenant], ctx)
+	return func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.overdue[tenant] = slices.DeleteFunc(d.overdue[tenant], func(other context.Context) bool { return other == ctx })
+		if len(d.overdue[tenant]) == 0 {
+			delete(d.overdue, tenant)
+		}
+	}
+}
+
+func (d *deadlines) hasDeadline(ctx context.Context, tenant string) bool {
+	load, hasDelayedSearch := d.searches.getLoad(), d.searches.hasDelayedSearch()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return load.IsStarved() ||
+		load.IsOverloaded() && (d.overdue[tenant][0] != ctx || hasDelayedSearch || time.Since(d.slowAnswerAt) < requestTimeout)
+}
+
+// runUntilOverdue cancels store during overload, after requestTimeout from receivedAt and at least minStoreTimeout.
+func (d *deadlines) runUntilOverdue(ctx context.Context, receivedAt time.Time, store func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(max(requestTimeout-time.Since(receivedAt), minStoreTimeout), func() {
+		cancelOnceDue(ctx, cancel, func() bool { return d.searches.getLoad().IsOverloaded() })
+	})
+	defer timer.Stop()
+	if err := store(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// GetOverview is Engine.GetOverview with a deadline. After restarts, overviews under earlier snapshots need rows in place of
+// rollups, and those that have gathered during the fault would delay each other and all reads for minutes.
 func (s *Service) GetOverview(ctx context.Context, snapshot catalog.Snapshot, request OverviewRequest) (*Overview, error) {
-	return s.runOverview(ctx, snapshot.Tenant, func(ctx context.Context) (*Overview, error) {
+	return runWithDeadline(ctx, &s.deadlines, snapshot.Tenant, time.Now(), func(ctx context.Context) (*Overview, error) {
 		return s.Engine.GetOverview(ctx, snapshot, request)
 	})
-}
-
-type tenantCounts struct {
-	mutex  sync.Mutex
-	counts map[string]int // By tenant.
-}
-
-func (d *tenantCounts) addCount(tenant string, delta int) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.counts == nil {
-		d.counts = map[string]int{}
-	}
-	if d.counts[tenant] += delta; d.counts[tenant] == 0 {
-		delete(d.counts, tenant)
-	}
-}
-
-func (d *tenantCounts) hasSeveral(tenant string) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.counts[tenant] > 1
 }

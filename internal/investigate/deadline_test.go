@@ -2,6 +2,8 @@ package investigate
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,45 +12,54 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-func TestDeadlineEndsAnAnalysisOnlyBesideOthers(t *testing.T) {
-	for _, aloneDuration := range []time.Duration{0, 2 * analysisTimeout, time.Hour} {
+var (
+	idleLoad       = admission.ClusterLoad{NodeCount: 3}
+	overloadedLoad = admission.ClusterLoad{NodeCount: 3, BacklogCount: 1}
+	starvedLoad    = admission.ClusterLoad{NodeCount: 3, BehindCount: 2}
+)
+
+func TestDeadlineEndsARequestOnlyDuringOverload(t *testing.T) {
+	for _, idleDuration := range []time.Duration{0, 2 * requestTimeout, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			const analysisDuration = 3 * analysisTimeout
+			const duration, age = 3 * requestTimeout, 25 * time.Second // Earlier attempts count.
 			startTime := time.Now()
-			delaysOthers := func() bool { return time.Since(startTime) >= aloneDuration }
-			result, err := runWithDeadline(t.Context(), startTime, delaysOthers, func(ctx context.Context) (*report.Result, error) {
-				_ = admission.Sleep(ctx, analysisDuration)
+			getLoad := func() admission.ClusterLoad {
+				return selectValue(time.Since(startTime) >= idleDuration, starvedLoad, idleLoad)
+			}
+			d := &deadlines{searches: &searchQueues{getLoad: getLoad}}
+			result, err := runWithDeadline(t.Context(), d, "tenant", startTime.Add(-age), func(ctx context.Context) (*report.Result, error) {
+				_ = admission.Sleep(ctx, duration)
 				return new(report.Result), nil // A stage that ignored the cancellation would give a partial result.
 			})
-			expectsResult := aloneDuration > analysisDuration
-			if (result != nil) != expectsResult || !expectsResult && !model.AsError(err).IsRetryable() {
-				t.Errorf("alone_duration=%s: result=%v error=%v", aloneDuration, result, err)
+			expectsResult := idleDuration > duration
+			if (result != nil) != expectsResult || !expectsResult && !model.HasCode(err, model.CodeRateLimited) {
+				t.Errorf("idle_duration=%s: result=%v error=%v", idleDuration, result, err)
 			}
-			if expected := min(max(aloneDuration, analysisTimeout), analysisDuration); time.Since(startTime) != expected {
-				t.Errorf("alone_duration=%s: elapsed=%s, expected %s", aloneDuration, time.Since(startTime), expected)
+			if expected := min(max(idleDuration, requestTimeout-age), duration); time.Since(startTime) != expected {
+				t.Errorf("idle_duration=%s: elapsed=%s, expected %s", idleDuration, time.Since(startTime), expected)
 			}
 		})
 	}
 }
 
-func TestDeadlineEndsAnOverviewBesideAnotherOfItsTenantDuringOverload(t *testing.T) {
-	for _, isOverloaded := range []bool{false, true} {
+func TestOnlyTheOldestOverdueRequestOfATenantIsExempt(t *testing.T) {
+	for _, load := range []admission.ClusterLoad{idleLoad, overloadedLoad} {
 		synctest.Test(t, func(t *testing.T) {
-			service := Service{limits: concurrencyLimits{getPressure: func() admission.Pressure {
-				return selectValue(isOverloaded, admission.PressureBacklog, admission.PressureNone)
-			}}}
+			d := &deadlines{searches: &searchQueues{getLoad: func() admission.ClusterLoad { return load }}}
 			var requests sync.WaitGroup
+			endTime := time.Now().Add(2*requestTimeout + time.Millisecond)
 			for index, tenant := range []string{"busy", "other", "busy"} {
 				time.Sleep(time.Second)
 				requests.Go(func() {
-					_, err := service.runOverview(t.Context(), tenant, func(ctx context.Context) (*Overview, error) {
-						return new(Overview), admission.Sleep(ctx, 2*analysisTimeout)
+					_, err := runWithDeadline(t.Context(), d, tenant, time.Now(), func(ctx context.Context) (*Overview, error) {
+						return new(Overview), admission.Sleep(ctx, time.Until(endTime))
 					})
-					if expectsTimeout := isOverloaded && index == 0; model.HasCode(err, model.CodeRateLimited) != expectsTimeout {
-						t.Errorf("is_overloaded=%t index=%d: error=%v, expects_timeout=%t", isOverloaded, index, err, expectsTimeout)
+					if expectsTimeout := load != idleLoad && index == 2; model.HasCode(err, model.CodeRateLimited) != expectsTimeout {
+						t.Errorf("load=%+v index=%d: error=%v, expects_timeout=%t", load, index, err, expectsTimeout)
 					}
 				})
 			}
@@ -57,37 +68,74 @@ func TestDeadlineEndsAnOverviewBesideAnotherOfItsTenantDuringOverload(t *testing
 	}
 }
 
-func TestDeadlineCountsEarlierAttempts(t *testing.T) {
-	for age, expected := range map[time.Duration]time.Duration{0: analysisTimeout, 25 * time.Second: 15 * time.Second} {
+func TestLongRequestFinishesUnlessItDelaysOthersOrTheClusterIsStarved(t *testing.T) {
+	for _, testCase := range []struct {
+		load           admission.ClusterLoad
+		otherDuration  time.Duration
+		expectsRefusal bool
+	}{
+		{overloadedLoad, slowRequestLatency / 2, false},
+		{overloadedLoad, 2 * slowRequestLatency, true},
+		{starvedLoad, slowRequestLatency / 2, true},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			startTime := time.Now()
-			_, err := runWithDeadline(t.Context(), startTime.Add(-age), func() bool { return true },
-				func(ctx context.Context) (*report.Result, error) { return nil, admission.Sleep(ctx, time.Hour) })
-			if elapsed := time.Since(startTime); elapsed != expected || !model.HasCode(err, model.CodeRateLimited) {
-				t.Errorf("age=%s: error=%v after elapsed=%s, expected a refusal after %s", age, err, elapsed, expected)
+			const duration, otherCount = 10 * time.Minute, 100
+			cluster := newSimulatedCluster()
+			cluster.baseLoad = testCase.load
+			cluster.startRequest(t, wideRequest, duration, 0)
+			for range otherCount {
+				time.Sleep(duration / otherCount)
+				cluster.startRequest(t, scopedRequest, testCase.otherDuration, 0)
+			}
+			cluster.requests.Wait()
+			delays := cluster.refusalDelays[wideRequest]
+			if slices.Equal(delays, []time.Duration{requestTimeout}) != testCase.expectsRefusal ||
+				len(cluster.latencies[wideRequest]) == 0 != testCase.expectsRefusal || len(cluster.latencies[scopedRequest]) != otherCount {
+				t.Errorf("%+v: refusal_delays=%v, latencies=%v", testCase, delays, cluster.latencies)
 			}
 		})
 	}
 }
 
+func TestLongRequestsThatAreRetriedFinishInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration, userCount, maxAttemptCount = 3 * time.Minute, 2, 20
+		cluster := newSimulatedCluster()
+		cluster.baseLoad = overloadedLoad
+		var users sync.WaitGroup
+		for range userCount {
+			time.Sleep(time.Second)
+			users.Go(func() {
+				for range maxAttemptCount {
+					if cluster.runRequest(t, scopedRequest, duration, 0) == nil {
+						return
+					}
+				}
+			})
+		}
+		if users.Wait(); len(cluster.latencies[scopedRequest]) != userCount {
+			t.Errorf("latencies=%v, refusal_delays=%v, expected an answer for each user", cluster.latencies, cluster.refusalDelays)
+		}
+	})
+}
+
 func TestDeadlineIncludesTheAttemptsToStoreAResult(t *testing.T) {
-	const commitDelay = 15 * time.Second // Only the last attempt waits that long.
+	const commitDelay = 2 * requestTimeout
 	for _, testCase := range []struct {
-		pressure         admission.Pressure
+		load             admission.ClusterLoad
 		age, expectedAge time.Duration // expectedAge is that of a refusal, or zero.
 	}{
-		{admission.PressureNone, time.Second, 0},
-		{admission.PressureBacklog, time.Second, requestTimeout},
-		{admission.PressureBacklog, time.Hour, time.Hour + minStoreTimeout},
+		{idleLoad, time.Second, 0},
+		{overloadedLoad, time.Second, requestTimeout},
+		{overloadedLoad, time.Hour, time.Hour + minStoreTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			service := NewService(ServiceOptions{
-				Engine: &Engine{},
+				Engine: &Engine{}, GetLoad: func() admission.ClusterLoad { return testCase.load },
 				Write: func(ctx context.Context, _ ingest.Request) (ingest.Result, error) {
 					return ingest.Result{}, admission.Sleep(ctx, commitDelay)
 				},
 			})
-			service.limits.getPressure = func() admission.Pressure { return testCase.pressure }
 			receivedAt := time.Now().Add(-testCase.age)
 			_, err := service.storeResult(t.Context(), "tenant", new(report.Result), receivedAt)
 			isRefused := model.HasCode(err, model.CodeRateLimited) && time.Since(receivedAt) == testCase.expectedAge
@@ -96,4 +144,19 @@ func TestDeadlineIncludesTheAttemptsToStoreAResult(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Nothing tells an analysis that is stuck from one that needs longer.
+func TestKnownBugAnExemptAnalysisHasNoDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster()
+		cluster.baseLoad = overloadedLoad
+		cluster.startRequest(t, scopedRequest, model.Day, 0)
+		cluster.requests.Wait()
+		var violation error
+		if len(cluster.refusalDelays[scopedRequest]) == 0 {
+			violation = fmt.Errorf("an analysis without progress was not refused: latencies=%v", cluster.latencies)
+		}
+		knownbugtest.ExpectFailure(t, "investigations_collapse_around_zone_outage", violation)
+	})
 }

@@ -16,7 +16,8 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 		return (&outcomeStage{details.scopeReader, details.gaps, details.findObservedStart()}).examineOutcomes(ctx)
 	}
 	for _, step := range [...]func(context.Context) error{
-		details.boundMissingTraffic, details.examineScope, onsets.weighLosses, verification.verifyBusiestInstances,
+		details.boundMissingTraffic, details.examineScope, details.waitIfDegraded,
+		onsets.weighLosses, verification.verifyBusiestInstances,
 		verification.weighRawRecords, verification.weighClientErrors, onsets.dateOnsets,
 		dependencies.examineDependencies, named.examineNamedFilter, examineOutcomes, queues.measureQueueDelays,
 		queues.measureTransitTimes, queues.weighQueueRecurrences, onsets.weighDailyRecurrences,
@@ -51,6 +52,18 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 		return endedSymptoms, details.discoverCalls(ctx)
 	}
 	return endedSymptoms, nil
+}
+
+// waitIfDegraded takes the turn of a search that will read raw records, because it has degradation to explain or to find.
+func (a *detectionStage) waitIfDegraded(ctx context.Context) error {
+	isDegraded := !a.request.Symptom.IsZero()
+	for service := range a.scope.IterateNotable() {
+		isDegraded = isDegraded || hasDefiniteSymptom(service)
+	}
+	if !isDegraded {
+		return nil
+	}
+	return waitForTurn(ctx, false)
 }
 
 // weighRawRecords weighs the symptoms against the harmless hypotheses that the rollups cannot tell.

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -23,7 +22,7 @@ const (
 	coordinatorCheckInterval = 500 * time.Millisecond
 )
 
-// forwardedRequest is an investigation that a degraded or busy node has received and authorized.
+// forwardedRequest is an investigation that a degraded node has received and authorized.
 type forwardedRequest struct {
 	Tenant  string        `cbor:"1,keyasint"`
 	KeyID   auth.KeyID    `cbor:"2,keyasint"`           // The creator of the pin.
@@ -43,13 +42,6 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 	receivedAt := time.Now()
 	if s.chooseCoordinator == nil {
 		return s.coordinateInvestigation(ctx, tenant, request, receivedAt)
-	}
-	// A forwarded request that waits for coverage would repeat its wait after a failure.
-	if idleNode := s.chooseIdleNode(); idleNode.ID != 0 && request.MaxWait == "" {
-		result, err := s.callCoordinator(ctx, idleNode, tenant, request, receivedAt)
-		if !model.HasCode(err, model.CodeUnavailable) || query.IsUnreadable(err) || ctx.Err() != nil {
-			return result, err
-		}
 	}
 	if s.chooseCoordinator().ID == 0 {
 		localContext, cancel := context.WithCancel(ctx)

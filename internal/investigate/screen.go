@@ -53,6 +53,11 @@ func (r reader) screenService(timeline *changepoint.Timeline, task servicesTask,
 
 // runScreen screens services, or the whole tenant, on a.layout. It omits some services that have no record there.
 func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*detect.Findings, error) {
+	if services == nil || len(services) > 2*smallScopeSize {
+		if err := waitForTurn(ctx, true); err != nil {
+			return nil, err
+		}
+	}
 	task := servicesTask{Services: services, Layout: a.layout, OmitsDetails: !a.isLarge && !a.layout.IsOpen && services != nil}
 	if a.isLarge && a.layout.HiddenSignals == (signalSet{}) {
 		task.IndexLayouts = selectIndexLayouts(a.layout, a.snapshot.Epoch.SealedAt, a.windows.retainedFrom)

@@ -25,8 +25,6 @@ const (
 	releaseTimeout       = 5 * time.Second
 	// maxRunningCount bounds the investigations that one node coordinates, including those that wait for coverage.
 	maxRunningCount = 1024
-	// maxActiveCount bounds those of them that read data. The others wait.
-	maxActiveCount = 64
 )
 
 // Snapshots is the part of control.Client that a Service uses.
@@ -44,9 +42,8 @@ type ServiceOptions struct {
 	Clock     *model.ClusterClock // Optional.
 	// ChooseCoordinator returns the node that runs an investigation instead of this one, or the zero Peer. Optional.
 	ChooseCoordinator func() model.Peer
-	// ChooseIdleNode is ChooseCoordinator for a node that is only busy, and keeps its running investigations.
-	// It is required with ChooseCoordinator.
-	ChooseIdleNode func() model.Peer
+	// GetLoad is admission.Controller.GetClusterLoad. Default: that of an idle cluster.
+	GetLoad func() admission.ClusterLoad
 	// Write is ingest.Service.Write.
 	Write      func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 	Registerer prometheus.Registerer // Optional.
@@ -58,25 +55,24 @@ type Service struct {
 	Results   *resultstore.Store
 	snapshots Snapshots
 	running   *admission.Semaphore
-	active    *admission.Semaphore
-	limits    concurrencyLimits
-	overviews tenantCounts // The running ones.
+	searches  searchQueues
+	deadlines deadlines
 	nodeName  string
 
 	durations, stepDurations *prometheus.HistogramVec
 
-	chooseCoordinator, chooseIdleNode func() model.Peer // Can be nil.
+	chooseCoordinator func() model.Peer // Can be nil.
 }
 
 // NewService returns a Service.
 func NewService(options ServiceOptions) *Service {
-	active := admission.NewSemaphore(admission.SemaphoreOptions{
-		QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: analysisTimeout}, Capacity: maxActiveCount,
-	})
-	// A queue whose delay exceeds maxStandingDelay would only hold requests until their clients time out.
-	getTenantLimit := func(tenant string) int64 {
-		const maxStandingDelay, guaranteedCount = 5 * time.Second, 200
-		if active.GetStandingDelay(tenant) > maxStandingDelay {
+	if options.GetLoad == nil {
+		options.GetLoad = func() admission.ClusterLoad { return admission.ClusterLoad{} }
+	}
+	// During overload, further requests would only wait until their clients time out.
+	getTenantLimit := func(string) int64 {
+		const guaranteedCount = 200
+		if options.GetLoad().IsCongested() {
 			return guaranteedCount
 		}
 		return maxRunningCount / 2
@@ -84,7 +80,7 @@ func NewService(options ServiceOptions) *Service {
 	service := &Service{
 		Engine: options.Engine, snapshots: options.Snapshots, nodeName: options.NodeName,
 		stepDurations:     newStepDurations(options.Registerer),
-		chooseCoordinator: options.ChooseCoordinator, chooseIdleNode: options.ChooseIdleNode,
+		chooseCoordinator: options.ChooseCoordinator,
 		Results: &resultstore.Store{
 			Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write, Clock: options.Clock,
 		},
@@ -92,13 +88,14 @@ func NewService(options ServiceOptions) *Service {
 			QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: time.Millisecond},
 			Capacity:    maxRunningCount, GetTenantLimit: getTenantLimit,
 		}),
-		active: active, limits: concurrencyLimits{getPressure: options.Engine.Rollups.GetPressure},
+		searches: searchQueues{getLoad: options.GetLoad},
 		durations: promauto.With(options.Registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "epochstore_investigation_duration_seconds",
 			Help:    "Time from the snapshot to the stored result, by verdict.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
 		}, []string{"verdict"}),
 	}
+	service.deadlines.searches = &service.searches
 	if service.Transport != nil {
 		rpc.Register(service.Transport, forwardMethod, service.handleForwardedRequest)
 	}
@@ -127,13 +124,10 @@ func (s *Service) coordinateInvestigation(
 		receivedAt = time.Now()
 		endStep(ctx, "wait")
 	}
-	// The limit precedes the pin, so that a refusal costs no commit, and a wait does not age the snapshot.
-	analysis, err := s.limits.startAnalysis(ctx, analysisKind{tenant, request.Service == ""}, receivedAt)
+	ctx, endTurn, err := s.searches.startRequest(ctx, tenant, request.Service)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { analysis.finish(err) }()
-	endStep(ctx, "limit")
 	var ownPin *catalog.Snapshot
 	defer func() {
 		if err != nil && ownPin != nil {
@@ -142,7 +136,7 @@ func (s *Service) coordinateInvestigation(
 	}()
 	defer admission.RecoverPanic(&err)
 	var startTime time.Time
-	result, err := runWithDeadline(analysis.ctx, receivedAt, analysis.hasDeadline, func(ctx context.Context) (*report.Result, error) {
+	result, err := runWithDeadline(ctx, &s.deadlines, tenant, receivedAt, func(ctx context.Context) (*report.Result, error) {
 		snapshot, err := s.acquireSnapshot(ctx, tenant, request)
 		if err != nil {
 			return nil, err
@@ -152,10 +146,7 @@ func (s *Service) coordinateInvestigation(
 		}
 		endStep(ctx, "pin")
 		startTime = time.Now()
-		if err := s.active.Acquire(ctx, tenant, 1); err != nil {
-			return nil, err
-		}
-		defer s.active.Release(tenant, 1)
+		defer endTurn()
 		return s.Analyze(ctx, snapshot, request)
 	})
 	if err != nil {
@@ -171,16 +162,12 @@ func (s *Service) coordinateInvestigation(
 // storeResult is resultstore.Store.Put, whose attempts on slow shards can take over a minute, within requestTimeout.
 func (s *Service) storeResult(
 	ctx context.Context, tenant string, result *report.Result, receivedAt time.Time,
-) (json.RawMessage, error) {
-	timeout := max(requestTimeout-time.Since(receivedAt), minStoreTimeout)
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer cancelWhenOverdue(ctx, cancel, timeout, s.limits.isOverloaded).Stop()
-	encodedMessage, err := s.Results.Put(ctx, tenant, result)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
-	}
-	return encodedMessage, nil
+) (encodedMessage json.RawMessage, err error) {
+	err = s.deadlines.runUntilOverdue(ctx, receivedAt, func(ctx context.Context) (err error) {
+		encodedMessage, err = s.Results.Put(ctx, tenant, result)
+		return err
+	})
+	return encodedMessage, err
 }
 
 // releasePin ends the pin of a failed investigation, whose ID nobody learns. If that fails too, the lease ends it.
@@ -191,7 +178,7 @@ func (s *Service) releasePin(ctx context.Context, snapshot catalog.Snapshot) {
 		defer cancel()
 		_ = s.snapshots.Release(ctx, snapshot.Tenant, snapshot.ID)
 	}
-	if s.limits.isOverloaded() {
+	if s.searches.getLoad().IsOverloaded() {
 		go release()
 	} else {
 		release()

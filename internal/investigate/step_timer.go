@@ -68,6 +68,15 @@ func endStep(ctx context.Context, name string) {
 	})
 }
 
+// addStep records a wait that has just ended within the current step, which then omits it.
+func addStep(ctx context.Context, name string, duration time.Duration) {
+	updateStepTimer(ctx, func(timer *StepTimer) {
+		duration = min(duration, time.Since(timer.stepStartTime))
+		timer.timeline.Steps = append(timer.timeline.Steps, timedStep{name, duration})
+		timer.stepStartTime = timer.stepStartTime.Add(duration)
+	})
+}
+
 // setMethod records how the answer is computed, such as "projection".
 func setMethod(ctx context.Context, method string) {
 	updateStepTimer(ctx, func(timer *StepTimer) { timer.timeline.Method = method })

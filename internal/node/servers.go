@@ -59,7 +59,7 @@ func (n *node) createServers() servers {
 		ResolveSnapshot: n.control.ResolveSnapshot, Keyring: n.credentials.keyring, Users: n.credentials.users, Audit: n.auditLog,
 		Admission: n.admission, Registerer: n.registry,
 		LoopbackOnly: !security.HasAuthentication() && !security.AllowUnauthenticated, CheckReady: n.checkReady,
-		Clock: n.control.Clock(), GetPressure: n.rollups.GetPressure,
+		Clock: n.control.Clock(), GetLoad: n.admission.GetClusterLoad,
 	})
 	rpc.Register(n.transport, revokeTokenMethod, n.revokeToken)
 	n.registerAdministration(router)

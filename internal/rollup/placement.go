@@ -20,9 +20,9 @@ const (
 	replicaCount = 2
 	// rankedNodeCount also includes the nodes that maintained a partition before others joined.
 	rankedNodeCount = 6
-	// An owner leaves the first of its partitions to a standby whose admission.Load is lower by minLoadDifference, and the
+	// An owner leaves the first of its partitions to a standby whose load is lower by minLoadDifference, and the
 	// last at maxLoadDifference. The order is fixed, so that few partitions change between caches.
-	minLoadDifference, maxLoadDifference = 0.15, 0.5
+	minLoadDifference, maxLoadDifference = 0.25, 0.6
 )
 
 // Partition is a fixed share of the services of all tenants.
@@ -65,6 +65,7 @@ type member struct {
 type assignment struct {
 	ranks     *[PartitionCount][]model.Peer
 	penalties map[model.NodeID]avoidance.Penalty
+	loads     map[model.NodeID]float64         // See avoidance.List.SetLoads.
 	reports   map[model.NodeID]readinessReport // Nil before the first pollReadiness.
 }
 
@@ -90,7 +91,7 @@ func (p *placement) getAssignment() (current assignment) {
 	if p.ranks == nil || !slices.Equal(members, p.members) {
 		p.members, p.ranks = members, rankNodes(members)
 	}
-	current.ranks, current.reports = p.ranks, p.reports
+	current.ranks, current.reports, current.loads = p.ranks, p.reports, p.avoided.GetLoads()
 	return current
 }
 
@@ -209,7 +210,7 @@ func (a assignment) findOwner(partition Partition, avoidedNodeIDs ...model.NodeI
 
 // listNodesByLoad is listAssignedNodes, with the standby first if the other node is far busier.
 func (a assignment) listNodesByLoad(partition Partition) []model.Peer {
-	getLoad := func(node model.Peer) float64 { return a.reports[node.ID].Load.GetTotal() }
+	getLoad := func(node model.Peer) float64 { return a.loads[node.ID] }
 	nodes := a.listAssignedNodes(partition)
 	threshold := minLoadDifference + (maxLoadDifference-minLoadDifference)*float64(partition)/PartitionCount
 	if len(nodes) == replicaCount && getLoad(nodes[0])-getLoad(nodes[1]) > threshold {

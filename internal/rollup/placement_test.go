@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -157,7 +156,9 @@ func TestBusyOwnerLeavesPartitionsToStandbysGradually(t *testing.T) {
 	c.updateOwners()
 	var ownedCounts []int
 	for _, load := range []float64{0, minLoadDifference / 2, (minLoadDifference + maxLoadDifference) / 2, maxLoadDifference} {
-		c.stores[0].load.Store(&admission.Load{Write: load})
+		for _, store := range c.stores {
+			store.placement.avoided.SetLoads(map[model.NodeID]float64{c.stores[0].self.ID: load})
+		}
 		c.updateOwners()
 		owners := c.stores[1].FindPartitionOwners(ListPartitions())
 		ownedCounts = append(ownedCounts, len(slices.DeleteFunc(owners, func(owner model.Peer) bool { return owner != c.stores[0].self })))

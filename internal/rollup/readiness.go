@@ -1,7 +1,6 @@
 package rollup
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -9,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/segment"
@@ -41,10 +38,7 @@ const (
 
 // readinessReport is a node's last response to readinessMethod.
 type readinessReport struct {
-	Levels []readiness    `cbor:"1,keyasint"` // By partition.
-	Load   admission.Load `cbor:"2,keyasint"`
-	// IsFilling is true while reads wait for the rebuild of a gap.
-	IsFilling bool `cbor:"3,keyasint,omitempty"`
+	Levels []readiness `cbor:"1,keyasint"` // By partition.
 
 	receivedAt time.Time
 }
@@ -98,42 +92,13 @@ func (s *Store) handleReadiness(context.Context, struct{}) (readinessReport, err
 	for _, r := range s.listReplicas() {
 		levels[r.partition] = s.assessReplica(r)
 	}
-	return readinessReport{Levels: levels, Load: *cmp.Or(s.load.Load(), &admission.Load{}), IsFilling: s.fillingCount.Load() > 0}, nil
+	return readinessReport{Levels: levels}, nil
 }
 
 func (p *placement) recordRead() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.readAt = time.Now()
-}
-
-// GetPressure returns the admission.Pressure of the nodes that are not avoided.
-func (r *Reader) GetPressure() admission.Pressure {
-	if r.store == nil {
-		return admission.PressureNone
-	}
-	current := r.store.placement.getAssignment()
-	if current.reports == nil { // There are none before model.Version050.
-		return cmp.Or(r.store.load.Load(), &admission.Load{}).GetPressure()
-	}
-	var pressures []admission.Pressure
-	for node, report := range current.reports {
-		if current.penalties[node] < avoidance.Degraded || node == r.store.self.ID {
-			pressures = append(pressures, report.getPressure())
-		}
-	}
-	return admission.CombinePressures(pressures)
-}
-
-// getPressure includes the waits for rollups, during which a read needs no processor but is as late.
-func (r readinessReport) getPressure() admission.Pressure {
-	switch {
-	case slices.Contains(r.Levels, replicaLagging):
-		return admission.PressureStarved
-	case r.IsFilling:
-		return max(r.Load.GetPressure(), admission.PressureBacklog)
-	}
-	return r.Load.GetPressure()
 }
 
 // selectFreshReports returns the reports that need no poll.
@@ -157,7 +122,6 @@ func (p *placement) selectFreshReports(current assignment) map[model.NodeID]read
 }
 
 func (s *replicaSet) pollReadiness(ctx context.Context) error {
-	s.load.Store(new(admission.GetLoad(ctx)))
 	s.renewReports(ctx, s.placement.selectFreshReports(s.placement.getAssignment()))
 	return nil
 }
@@ -191,13 +155,10 @@ func (s *replicaSet) renewReports(ctx context.Context, freshReports map[model.No
 		})
 	}
 	calls.Wait()
-	reportsByNode, loads := map[model.NodeID]readinessReport{}, map[model.NodeID]float64{}
+	reportsByNode := map[model.NodeID]readinessReport{}
 	for index, node := range nodes {
-		if reportsByNode[node.ID] = reports[index]; !reports[index].receivedAt.IsZero() {
-			loads[node.ID] = reports[index].Load.GetTotal()
-		}
+		reportsByNode[node.ID] = reports[index]
 	}
-	s.placement.avoided.SetLoads(loads)
 	s.placement.mutex.Lock()
 	defer s.placement.mutex.Unlock()
 	s.placement.reports = reportsByNode

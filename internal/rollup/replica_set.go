@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -20,8 +19,7 @@ type replicaSet struct {
 	placement *placement
 	directory *segment.Directory
 	replicas  [PartitionCount]atomic.Pointer[replica]
-	floors    atomic.Pointer[layerFloors]    // Those of the disk limit.
-	load      atomic.Pointer[admission.Load] // As of the last pollReadiness.
+	floors    atomic.Pointer[layerFloors] // Those of the disk limit.
 
 	dividedFlushes *cache.Cache[model.PartID, *catalog.Part] // See listLaterParts.
 }

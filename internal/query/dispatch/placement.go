@@ -80,7 +80,7 @@ func (p *placement) listCandidates(excludedNodes []model.NodeID) []candidate {
 		if node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 && !slices.Contains(excludedNodes, node.ID) {
 			_, hasOutage := p.outages[node.ID]
 			_, hasAccess := p.accesses[node.ID]
-			shedShare, _ := p.avoided.GetShedShare(node.ID)
+			shedShare := p.avoided.GetShedShare(node.ID)
 			candidates = append(candidates, candidate{node.Peer, node.GetPenalty(p.avoided), shedShare, hasOutage, hasAccess})
 		}
 	}

@@ -1,0 +1,194 @@
+package investigate
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Every investigation starts at once. One that turns out to be an expensive search, because it reads many services or has
+// degradation to explain, then takes a turn. So projections and healthy scopes never wait here.
+
+const (
+	// A node runs minSearchCount searches of a searchKind at any time. While the cluster is not congested, it starts up to
+	// burstSearchCount at once, replaces each that ends, and adds one per searchGrowthInterval up to maxSearchCount.
+	minSearchCount, burstSearchCount, maxSearchCount = 2, 12, 64
+	searchGrowthInterval                             = 100 * time.Millisecond
+	// maxTurnWait leaves a quarter of requestTimeout for the search.
+	maxTurnWait = 30 * time.Second
+	// A search that has waited for maxTurnWait shows a lasting overload. For overloadMemory after any refusal, a queue whose
+	// first search has waited for maxStandingWait refuses new ones at once.
+	overloadMemory, maxStandingWait = time.Minute, 3 * time.Second
+	// The Retry-After of a refusal rises by 1 s for each refusalsPerRetrySecond recent ones, up to maxRetryAfter.
+	refusalsPerRetrySecond, maxRetryAfter = 25, 10 * time.Second
+)
+
+// searchKind selects a queue. A search of many services costs as much as dozens of others, which must not wait for it.
+type searchKind struct {
+	tenant string
+	isWide bool
+}
+
+// searchQueues has the expensive searches that a node coordinates.
+type searchQueues struct {
+	getLoad func() admission.ClusterLoad
+
+	mutex  sync.Mutex
+	queues map[searchKind]*searchQueue // Those with a search, or a refusal within overloadMemory.
+}
+
+type searchQueue struct {
+	runningCount     int
+	waiting          []*searchTurn // The oldest first.
+	grownAt          time.Time
+	refusedAt        time.Time
+	refusalCount     int // It halves after each maxRetryAfter.
+	refusalsHalvedAt time.Time
+}
+
+// searchTurn is the position of one investigation in the searchQueues.
+type searchTurn struct {
+	owner           *searchQueues
+	tenant, service string
+
+	once       sync.Once // Its steps can run concurrently.
+	queue      *searchQueue
+	enqueuedAt time.Time
+	granted    chan struct{}
+	err        error
+}
+
+type searchTurnKey struct{}
+
+// startRequest returns the context under which waitForTurn queues an investigation of service, and the function that ends its
+// turn. During a lasting overload, it refuses at once if a search of that service waits, so that the refusal costs no pin.
+func (s *searchQueues) startRequest(ctx context.Context, tenant, service string) (_ context.Context, finish func(), _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasService := func(turn *searchTurn) bool { return turn.service == service }
+	for _, kind := range [...]searchKind{{tenant, false}, {tenant, true}} {
+		if queue := s.queues[kind]; queue != nil && queue.isRefusing() && slices.ContainsFunc(queue.waiting, hasService) {
+			return nil, nil, queue.refuseSearch(kind)
+		}
+	}
+	turn := &searchTurn{owner: s, tenant: tenant, service: service, granted: make(chan struct{})}
+	return context.WithValue(ctx, searchTurnKey{}, turn), turn.release, nil
+}
+
+// waitForTurn returns once the investigation of ctx may search, or CodeRateLimited. Only its first call waits. Work without
+// a request, such as the standing analysis, is not limited.
+func waitForTurn(ctx context.Context, isWide bool) error {
+	turn, exists := ctx.Value(searchTurnKey{}).(*searchTurn)
+	if !exists {
+		return nil
+	}
+	suspension := admission.Suspend(ctx)
+	defer suspension.Resume()
+	turn.once.Do(func() { turn.err = turn.acquire(suspension.GetContext(), searchKind{turn.tenant, isWide}) })
+	return turn.err
+}
+
+func (t *searchTurn) acquire(ctx context.Context, kind searchKind) error {
+	s := t.owner
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := s.getQueueLocked(kind)
+	if queue.isRefusing() {
+		return queue.refuseSearch(kind)
+	}
+	t.enqueuedAt, queue.waiting = time.Now(), append(queue.waiting, t)
+	for s.grantTurnsLocked(queue, false); slices.Contains(queue.waiting, t); s.grantTurnsLocked(queue, false) {
+		if ctx.Err() != nil || time.Since(t.enqueuedAt) >= maxTurnWait {
+			queue.waiting = slices.DeleteFunc(queue.waiting, func(other *searchTurn) bool { return other == t })
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return queue.refuseSearch(kind)
+		}
+		s.mutex.Unlock()
+		select {
+		case <-t.granted:
+		case <-ctx.Done():
+		case <-time.After(searchGrowthInterval):
+		}
+		s.mutex.Lock()
+	}
+	t.queue = queue
+	addStep(ctx, "limit", time.Since(t.enqueuedAt))
+	return nil
+}
+
+func (t *searchTurn) release() {
+	t.once.Do(func() { t.err = context.Canceled }) // A canceled step can outlast its request.
+	if t.queue != nil {
+		t.owner.mutex.Lock()
+		defer t.owner.mutex.Unlock()
+		t.queue.runningCount--
+		t.owner.grantTurnsLocked(t.queue, true)
+	}
+}
+
+func (s *searchQueues) getQueueLocked(kind searchKind) *searchQueue {
+	if s.queues == nil {
+		s.queues = map[searchKind]*searchQueue{}
+	}
+	maps.DeleteFunc(s.queues, func(_ searchKind, queue *searchQueue) bool {
+		return queue.runningCount+len(queue.waiting) == 0 && time.Since(queue.refusedAt) > overloadMemory
+	})
+	if s.queues[kind] == nil {
+		s.queues[kind] = &searchQueue{}
+	}
+	return s.queues[kind]
+}
+
+// grantTurnsLocked starts waiting searches. canReplace means that one has just ended.
+func (s *searchQueues) grantTurnsLocked(queue *searchQueue, canReplace bool) {
+	for len(queue.waiting) > 0 {
+		switch {
+		case queue.runningCount < minSearchCount:
+		case queue.runningCount >= maxSearchCount || s.getLoad().IsCongested():
+			return
+		// After a wait, a burst would congest the cluster again before its load is known.
+		case canReplace, queue.runningCount < burstSearchCount && time.Since(queue.waiting[0].enqueuedAt) < searchGrowthInterval:
+		case time.Since(queue.grownAt) >= searchGrowthInterval:
+			queue.grownAt = time.Now()
+		default:
+			return
+		}
+		close(queue.waiting[0].granted)
+		queue.waiting, queue.runningCount, canReplace = queue.waiting[1:], queue.runningCount+1, false
+	}
+}
+
+func (q *searchQueue) isRefusing() bool {
+	return time.Since(q.refusedAt) < overloadMemory && len(q.waiting) > 0 && time.Since(q.waiting[0].enqueuedAt) > maxStandingWait
+}
+
+// hasDelayedSearch reports whether a search of any tenant waits, or has been refused within requestTimeout.
+func (s *searchQueues) hasDelayedSearch() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, queue := range s.queues {
+		if len(queue.waiting) > 0 || time.Since(queue.refusedAt) < requestTimeout {
+			return true
+		}
+	}
+	return false
+}
+
+// refuseSearch returns a refusal whose Retry-After grows with the rate of refusals, which take processors too.
+func (q *searchQueue) refuseSearch(kind searchKind) error {
+	if age := time.Since(q.refusalsHalvedAt); age > maxRetryAfter {
+		q.refusalCount, q.refusalsHalvedAt = q.refusalCount>>(age/maxRetryAfter), time.Now()
+	}
+	q.refusalCount, q.refusedAt = q.refusalCount+1, time.Now()
+	refusal := model.AsError(model.Errorf(model.CodeRateLimited, "searches overload the cluster's processors, and this node has "+
+		"waiting_count=%d with tenant=%q and is_wide=%t", len(q.waiting), kind.tenant, kind.isWide))
+	refusal.RetryAfter = min(time.Duration(1+q.refusalCount/refusalsPerRetrySecond)*time.Second, maxRetryAfter)
+	return refusal
+}
