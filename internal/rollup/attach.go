@@ -74,12 +74,13 @@ func (f *follower) updateReplicas(ctx context.Context) (err error) {
 // needsReplica reports whether partition is assigned to this node, or all nodes that rank above it are down. Until
 // those are lost, such a replica fills only the gaps that reads need, which would otherwise each scan the rows.
 func (f *follower) needsReplica(current assignment, partition Partition) bool {
-	isUp := func(peer model.Peer) bool {
-		node := f.options.Catalog.State().GetNode(peer.ID)
-		return node != nil && node.Up
-	}
 	rank := current.findRank(partition, f.self.ID)
-	return rank < replicaCount || rank < rankedNodeCount && !slices.ContainsFunc(current.ranks[partition][:rank], isUp)
+	return rank < replicaCount || rank < rankedNodeCount && !slices.ContainsFunc(current.ranks[partition][:rank], f.isNodeUp)
+}
+
+func (s *replicaSet) isNodeUp(peer model.Peer) bool {
+	node := s.options.Catalog.State().GetNode(peer.ID)
+	return node != nil && node.Up
 }
 
 // isHandedOver reports whether r, which was assigned to this node for period, can be dropped.
@@ -105,7 +106,7 @@ func (f *follower) resumeReplicas(ctx context.Context, replicas []*replica) (boo
 	previous, _ := replicas[0].getPosition()
 	newest := f.getNewestPosition()
 	if newest == nil || newest.Epoch < previous.Epoch || !previous.canReach(newest, catalog.RecentEpochLifetime) ||
-		!previous.canReach(newest, maxResumeLag) && f.canCopyAll(ctx, replicas) {
+		f.shouldCopy(ctx, replicas, previous, newest) {
 		return false, nil
 	}
 	if err := f.catchUp(ctx, replicas, newest); model.HasCode(err, model.CodeGone) {
@@ -116,16 +117,20 @@ func (f *follower) resumeReplicas(ctx context.Context, replicas []*replica) (boo
 	for _, r := range replicas {
 		r.setCurrent(true)
 	}
+	f.requestRepair() // The process can have stopped during a repair.
 	return true, nil
 }
 
-// canCopyAll reports whether each of replicas has a complete peer. After a restart of all nodes, the only current peer can
-// be an empty one that a third node has started meanwhile.
-func (f *follower) canCopyAll(ctx context.Context, replicas []*replica) bool {
+// shouldCopy reports whether replicas, which are at previous, are far behind peers that are complete and current. The
+// leaders would summarize their flushes again for this node alone. After a restart of all nodes, they do so once for all,
+// and the only current peer can be an empty one that a third node has started meanwhile.
+func (f *follower) shouldCopy(ctx context.Context, replicas []*replica, previous, newest *position) bool {
+	if previous.canReach(newest, maxResumeLag) {
+		return false
+	}
 	peers := f.listPeerReplicas(ctx, replicas)
-	return !slices.ContainsFunc(replicas, func(r *replica) bool {
-		return !slices.ContainsFunc(peers[r.partition], func(peer peerReplica) bool { return !f.hasRecentPartitionGap(peer.gaps) })
-	})
+	isSource := func(peer peerReplica) bool { return !peer.isLagging && !f.hasRecentPartitionGap(peer.gaps) }
+	return !slices.ContainsFunc(replicas, func(r *replica) bool { return !slices.ContainsFunc(peers[r.partition], isSource) })
 }
 
 func groupByEpoch(replicas []*replica) [][]*replica {
@@ -164,6 +169,8 @@ func (f *follower) attachReplicas(ctx context.Context, replicas []*replica) erro
 	}
 	next, discardedTimes := newPosition(epoch, importCount), state.ListDiscardedTimes(previous.Epoch)
 	erasures := state.ListRowChanges(previous.Epoch, next.Epoch)
+	f.attachCount.Add(1)
+	defer f.requestRepair()
 	for _, r := range replicas {
 		r.counters.raiseHorizons(horizons[r.partition])
 		r.forgetRenamedStreams(next)

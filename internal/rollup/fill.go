@@ -103,6 +103,8 @@ func (b *rebuilder) runAwaitedStep(
 	}
 }
 
+func selectAwaitedClass(*rebuildJob, model.TimeRange) admission.Class { return admission.Investigation }
+
 // errFillSkipped states that other rows were unreadable during the wait for rebuilder.rebuildTurn. The cause can
 // affect all tenants, whose retry timeouts must then run concurrently instead of in turn.
 var errFillSkipped = errors.New("a preceding rebuild could not read its rows")
@@ -132,7 +134,7 @@ func (p *rebuildPlanner) fillNewestCells(ctx context.Context, waitStartTime time
 	for _, job := range jobs {
 		for job.times = job.times.Intersect(segment.TimeSet{times}); len(job.times) > 0 && err == nil; {
 			attemptedJob := *job
-			if err = p.runNextStep(ctx, job, true); query.IsUnreadable(err) {
+			if err = p.runNextStep(ctx, job, selectAwaitedClass); query.IsUnreadable(err) {
 				p.lastFillFailure = fillFailure{job: attemptedJob, time: time.Now(), err: err}
 			}
 		}

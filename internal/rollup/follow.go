@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// maxEpochWait is how long a read waits for a replica before it uses another one, and for one that fails to advance.
+	// maxEpochWait is how long a copy waits for a replica, and a read for one that fails to advance.
 	maxEpochWait = 10 * time.Second
+	// maxQueryEpochWait is how long a query waits for a replica before it tries the other one.
+	maxQueryEpochWait = 100 * time.Millisecond
 	// catchUpStride limits the epochs of one advance.
 	catchUpStride = 16
 	// maxFollowLag is the lag above which a replica is attached again, because its epochs and flushes expire.
@@ -66,7 +68,7 @@ func (f *follower) followGroup(ctx context.Context, group []*replica, newest *po
 	if previous.Epoch >= newest.Epoch {
 		return nil
 	}
-	if previous.canReach(newest, maxFollowLag) {
+	if previous.canReach(newest, maxFollowLag) && !f.shouldCopy(ctx, group, previous, newest) {
 		defer prometheus.NewTimer(f.metrics.advanceSeconds).ObserveDuration()
 		if err := f.catchUp(ctx, group, newest); !model.HasCode(err, model.CodeGone) {
 			return err
@@ -120,6 +122,14 @@ func (f *follower) watchEpochs(ctx context.Context) {
 	}
 }
 
+// selectEpochTimeout returns the timeout of waitForEpoch for the request of ctx, if that has an alternative.
+func selectEpochTimeout(ctx context.Context) time.Duration {
+	if admission.IsQuery(ctx) {
+		return maxQueryEpochWait
+	}
+	return maxEpochWait
+}
+
 // waitForEpoch waits until the current replicas of scopes have reached epoch, or gives up after timeout.
 func (f *follower) waitForEpoch(ctx context.Context, scopes []scope, epoch model.EpochNumber, timeout time.Duration) error {
 	return f.waitWhileBehind(ctx, scopes, timeout, func(selectedScope scope) bool {
@@ -167,13 +177,7 @@ func (f *follower) GetFollowLag() (lag time.Duration) {
 	replicas := f.listCurrentReplicas()
 	newest := f.options.Catalog.State().GetNewestEpoch() // Not nil once a replica is current.
 	for _, r := range replicas {
-		current, _ := r.getPosition()
-		lag = max(lag, newest.LeaseTime-current.LeaseTime)
+		lag = max(lag, r.getLag(newest))
 	}
 	return lag
-}
-
-// IsCatchingUp reports whether the replicas are being loaded, or one of them is more than maxRebuildLag behind.
-func (s *Store) IsCatchingUp() bool {
-	return s.options.Catalog.State().GetNewestEpoch() != nil && (!s.isLoaded.Load() || s.isLagging())
 }

@@ -51,11 +51,13 @@ func listEntries(ranges []epochRange) []model.LogRange {
 	return entries
 }
 
-// chooseNode prefers the leader, which alone has the rows decoded. This node can read any flush.
+// chooseNode prefers the leader, which alone has the rows decoded, and then the followers with payloads. This node
+// can read any flush.
 func (s *replicaSet) chooseNode(entries model.LogRange, excludedNodeIDs []model.NodeID) (model.Peer, bool) {
 	state := s.options.Catalog.State()
 	shard := state.GetShard(entries.Shard)
-	candidates := slices.Concat([]model.NodeID{shard.Leader}, shard.Voters)
+	candidates := slices.Concat([]model.NodeID{shard.Leader}, slices.DeleteFunc(state.RankHolders(shard, shard.Leader),
+		func(id model.NodeID) bool { return !slices.Contains(shard.Voters, id) }), shard.Voters)
 	if shard.FlushedIndex >= entries.Through {
 		candidates = append(candidates, s.self.ID)
 	}

@@ -21,16 +21,19 @@ type gapsResponse struct {
 	Gaps      map[Partition]segment.Regions `cbor:"1,keyasint"`
 	Floors    layerFloors                   `cbor:"2,keyasint"`
 	Unchecked map[Partition]uncheckedTimes  `cbor:"3,keyasint,omitempty"`
+	IsLagging bool                          `cbor:"4,keyasint,omitempty"` // One of them is more than maxRebuildLag behind.
 }
 
 func (s *replicaSet) handleGaps(_ context.Context, partitions []Partition) (gapsResponse, error) {
-	gaps, unchecked := map[Partition]segment.Regions{}, map[Partition]uncheckedTimes{}
+	response := gapsResponse{Gaps: map[Partition]segment.Regions{}, Unchecked: map[Partition]uncheckedTimes{}}
 	for _, r := range s.listCurrentReplicas() {
 		if slices.Contains(partitions, r.partition) {
-			unchecked[r.partition], gaps[r.partition] = r.getUnchecked(), r.getNewestView().gaps
+			response.Unchecked[r.partition], response.Gaps[r.partition] = r.getUnchecked(), r.getNewestView().gaps
+			response.IsLagging = response.IsLagging || r.getLag(s.options.Catalog.State().GetNewestEpoch()) > maxRebuildLag
 		}
 	}
-	return gapsResponse{gaps, *s.floors.Load(), unchecked}, nil
+	response.Floors = *s.floors.Load()
+	return response, nil
 }
 
 // peerReplica is another node's replica of a partition.
@@ -40,6 +43,8 @@ type peerReplica struct {
 	floors *layerFloors
 	// isPreferred is true if the node ranks above this one. It then rebuilds from rows, and this one copies the result.
 	isPreferred bool
+	isAssigned  bool // Only then does it rebuild its gaps.
+	isLagging   bool
 	unchecked   uncheckedTimes
 }
 
@@ -66,9 +71,12 @@ func (s *replicaSet) listPeerReplicas(ctx context.Context, replicas []*replica) 
 			mutex.Lock()
 			defer mutex.Unlock()
 			for partition, gaps := range response.Gaps {
-				isPreferred := current.findRank(partition, node.ID) < current.findRank(partition, s.self.ID)
-				peers[partition] = append(peers[partition],
-					peerReplica{node, gaps, &response.Floors, isPreferred, response.Unchecked[partition]})
+				rank := current.findRank(partition, node.ID)
+				peers[partition] = append(peers[partition], peerReplica{
+					node: node, gaps: gaps, floors: &response.Floors, unchecked: response.Unchecked[partition],
+					isPreferred: rank < current.findRank(partition, s.self.ID), isAssigned: rank < replicaCount,
+					isLagging: response.IsLagging,
+				})
 			}
 		})
 	}

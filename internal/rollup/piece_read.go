@@ -116,7 +116,7 @@ func (p *pieceRead) needsRows() bool {
 
 // readStored reads the scopes for which a replica of this node has no gap, and returns the others.
 func (p *pieceRead) readStored(ctx context.Context, scopes []scope) (remaining []scope, err error) {
-	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number, maxEpochWait); err != nil {
+	if err := p.store.waitForEpoch(ctx, scopes, p.snapshot.Epoch.Number, selectEpochTimeout(ctx)); err != nil {
 		return nil, err
 	}
 	if err := p.checkCells(ctx, scopes); err != nil {

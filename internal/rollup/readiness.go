@@ -60,8 +60,12 @@ func (s *replicaSet) assessReplica(r *replica) readiness {
 }
 
 func (s *replicaSet) hasRecentPartitionGap(gaps segment.Regions) bool {
+	return s.hasPartitionGapAfter(gaps, s.options.Catalog.State().GetNewestEpoch().SealedAt-eagerRebuildNanos)
+}
+
+func (s *replicaSet) hasPartitionGapAfter(gaps segment.Regions, timeNanos int64) bool {
 	for gap := range s.iteratePartitionGaps(gaps) {
-		if gap.Times.GetBounds().End > s.options.Catalog.State().GetNewestEpoch().SealedAt-eagerRebuildNanos {
+		if gap.Times.GetBounds().End > timeNanos {
 			return true
 		}
 	}

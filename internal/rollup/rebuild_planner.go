@@ -78,6 +78,20 @@ func (g gapLayer) findLackingCells(gaps segment.Regions, floors *layerFloors, so
 	return g.alignTimes(times)
 }
 
+// removePeerRebuilds returns the cells of times that a replica with gaps rebuilds from rows, although peer lacks them too.
+// A replica that lacks only some services of a cell rebuilds it for one that lacks all, and otherwise the preferred one.
+func (g gapLayer) removePeerRebuilds(times segment.TimeSet, gaps segment.Regions, peer peerReplica) segment.TimeSet {
+	peerTimes := g.alignTimes(peer.gaps.GetTimes(g.Tenant, segment.AllServices, g.layer).Union(getTimesBefore(peer.floors[g.layer])))
+	ownTimes := g.alignTimes(gaps.GetTimes(g.Tenant, segment.AllServices, g.layer))
+	switch {
+	case peer.isPreferred:
+		return times.Intersect(peerTimes).Subtract(ownTimes)
+	case peer.isAssigned:
+		return times.Subtract(ownTimes.Subtract(peerTimes))
+	}
+	return times
+}
+
 // planGap returns one job for each source and set of times, with all layers that have them.
 func (p *rebuildPlanner) planGap(
 	partition Partition, gaps segment.Regions, gap *segment.Region, layers segment.Layers,
@@ -102,7 +116,7 @@ func (p *rebuildPlanner) planGap(
 func (p *rebuildPlanner) assignSources(
 	partition Partition, gaps segment.Regions, gap gapLayer, assign func(rebuildSource, segment.TimeSet),
 ) {
-	floors, isFinest, isLeftToPeer := p.getFloors(gap.Tenant), segment.FinestLayers.Has(gap.layer), false
+	floors, isFinest := p.getFloors(gap.Tenant), segment.FinestLayers.Has(gap.layer)
 	remaining := gap.findRetainedCells(&floors)
 	if p.demand != nil {
 		if p.demand.tenant != gap.Tenant {
@@ -128,12 +142,16 @@ func (p *rebuildPlanner) assignSources(
 			takeTimes(rebuildSource{node: peer.node, isUnchecked: true}, unchecked.Subtract(lacking))
 		}
 		takeTimes(rebuildSource{node: peer.node}, remaining.Subtract(lacking))
-		isLeftToPeer = isLeftToPeer || peer.isPreferred && !p.isExhaustive && p.demand == nil
+	}
+	for _, peer := range p.peers[partition] {
+		if !p.isExhaustive && p.demand == nil {
+			remaining = gap.removePeerRebuilds(remaining, gaps, peer)
+		}
 	}
 	if !isFinest { // The rest waits for the finer layer, where that is kept.
 		remaining = remaining.Intersect(gap.findLackingCells(nil, &floors, gap.layer-1))
 	}
-	if isLeftToPeer || len(remaining) == 0 {
+	if len(remaining) == 0 {
 		return
 	}
 	// The gaps of one service come from new points, which bounds their cost.

@@ -38,12 +38,14 @@ type rebuilder struct {
 	rebuildMutex  sync.Mutex // Held during a round. It guards nextPeerCheck.
 	nextPeerCheck time.Time
 
+	repairedAttachCount atomic.Uint64 // The attachCount before the last repairRecentGaps that had nothing to copy.
+
 	downloadTurn *semaphore.Weighted // Held during downloadInBackground.
 	// rebuildTurn is held during each step, because a replica has only one placeholder.
 	rebuildTurn *admission.Semaphore
 	// cancelSlowStep cancels the last step below admission.Investigation, for which no read may wait.
 	cancelSlowStep  atomic.Pointer[context.CancelFunc]
-	fillingCount    atomic.Int64 // Of the reads that hold or await rebuildTurn.
+	fillingCount    atomic.Int64 // Of the reads and repairs that hold or await rebuildTurn.
 	lastFillFailure fillFailure  // rebuildTurn guards it.
 	// lifetime bounds the steps that outlast their reads. endLifetime cancels it.
 	lifetime    context.Context
@@ -105,7 +107,7 @@ func (p *rebuildPlanner) runStage(ctx context.Context, layers segment.Layers) (e
 	for len(jobs) > 0 && ctx.Err() == nil && (p.isExhaustive || time.Now().Before(deadline)) {
 		job := jobs[0]
 		jobs, p.nextPeerCheck = jobs[1:], time.Time{}
-		if job.usesRows && !p.isExhaustive && (p.isLagging() || p.awaitsDownload(job)) {
+		if job.usesRows && !p.isExhaustive && (p.isLagAbove(maxRebuildLag) || p.awaitsDownload(job)) {
 			continue
 		}
 		jobErr := p.runBackgroundStep(ctx, job)
@@ -126,7 +128,7 @@ func (b *rebuilder) runBackgroundStep(ctx context.Context, job *rebuildJob) erro
 	if len(job.times) == 0 {
 		return nil
 	}
-	return b.runNextStep(ctx, job, false)
+	return b.runNextStep(ctx, job, b.selectBackgroundClass)
 }
 
 // findGapTimes returns the cells in which a scope of job has a gap in one of its layers.
@@ -144,7 +146,9 @@ func (b *rebuilder) findGapTimes(job *rebuildJob) segment.TimeSet {
 
 // runNextStep rebuilds the newest times of job, and removes them from it unless a read cancels the step. The caller
 // holds b.rebuildTurn.
-func (b *rebuilder) runNextStep(ctx context.Context, job *rebuildJob, isAwaited bool) error {
+func (b *rebuilder) runNextStep(
+	ctx context.Context, job *rebuildJob, selectClass func(*rebuildJob, model.TimeRange) admission.Class,
+) error {
 	if b.measureSegments().memoryBytes > b.getMemoryShare(segmentPercent) {
 		if err := b.checkpoints.writeCheckpoint(ctx); err != nil {
 			return err
@@ -157,11 +161,8 @@ func (b *rebuilder) runNextStep(ctx context.Context, job *rebuildJob, isAwaited 
 	stepContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// As a tenant of its own, an urgent step takes turns with all the investigations that meanwhile scan its rows.
-	class, tenant := admission.Investigation, ""
-	if !isAwaited {
-		class = b.selectBackgroundClass(job, times)
-	}
-	if class != admission.Investigation {
+	class, tenant := selectClass(job, times), ""
+	if class == admission.Read {
 		if job.usesRows { // A copy does not queue behind the queries of its tenant.
 			tenant = job.tenant
 		}
@@ -191,13 +192,4 @@ func (b *rebuilder) selectBackgroundClass(job *rebuildJob, times model.TimeRange
 		return admission.Investigation
 	}
 	return admission.Read
-}
-
-// isLagging reports whether a replica is more than maxRebuildLag behind the newest epoch.
-func (b *rebuilder) isLagging() bool {
-	newest := b.options.Catalog.State().GetNewestEpoch()
-	return slices.ContainsFunc(b.listReplicas(), func(r *replica) bool {
-		current, _ := r.getPosition()
-		return newest.LeaseTime-current.LeaseTime > maxRebuildLag
-	})
 }

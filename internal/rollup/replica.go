@@ -115,6 +115,11 @@ func (r *replica) getPosition() (current *position, isCurrent bool) {
 	return r.position, r.isCurrent
 }
 
+func (r *replica) getLag(newest *catalog.Epoch) time.Duration {
+	current, _ := r.getPosition()
+	return newest.LeaseTime - current.LeaseTime
+}
+
 func (r *replica) setCurrent(isCurrent bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -3,6 +3,7 @@ package rollup
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -21,7 +22,22 @@ type replicaSet struct {
 	replicas  [PartitionCount]atomic.Pointer[replica]
 	floors    atomic.Pointer[layerFloors] // Those of the disk limit.
 
+	// attachCount rises before and after replicas become current with new gaps.
+	attachCount    atomic.Uint64
+	repairRequests chan struct{} // Has a buffer of one.
+
 	dividedFlushes *cache.Cache[model.PartID, *catalog.Part] // See listLaterParts.
+}
+
+func (s *replicaSet) requestRepair() {
+	s.attachCount.Add(1)
+	wakeTask(s.repairRequests)
+}
+
+// isLagAbove reports whether a replica is more than maxLag behind the newest epoch.
+func (s *replicaSet) isLagAbove(maxLag time.Duration) bool {
+	newest := s.options.Catalog.State().GetNewestEpoch()
+	return slices.ContainsFunc(s.listReplicas(), func(r *replica) bool { return r.getLag(newest) > maxLag })
 }
 
 func (s *replicaSet) getMemoryShare(percent int64) int64 {

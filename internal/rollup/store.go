@@ -70,8 +70,8 @@ const (
 	extentPercent   = 1
 	manifestPercent = 3 // Those from the bucket.
 	scanPercent     = 3
-	partialPercent  = 2 // Those that replicas have requested.
-	preparedPercent = 7 // About 40 s of the partials of the shards that a node leads.
+	partialPercent  = 4 // Those that replicas have requested.
+	preparedPercent = 5 // About 30 s of the partials of the shards that a node leads.
 	inboxPercent    = 2 // About 20 s of deliveries.
 )
 
@@ -103,7 +103,7 @@ type Store struct {
 func NewStore(options Options) *Store {
 	options.MemoryBytes, options.Logger = cmp.Or(options.MemoryBytes, 1<<30), cmp.Or(options.Logger, slog.Default())
 	set := &replicaSet{
-		options: options, self: options.Transport.Self(),
+		options: options, self: options.Transport.Self(), repairRequests: make(chan struct{}, 1),
 		placement: &placement{catalog: options.Catalog, avoided: options.Transport.GetAvoidanceList()},
 	}
 	set.directory = segment.NewDirectory(options.Directory, set.getMemoryShare(indexPercent))
@@ -177,6 +177,7 @@ func (s *Store) Run(ctx context.Context) {
 	tasks.Go(func() { s.repeatTask(ctx, "readiness", placementInterval, nil, s.pollReadiness) })
 	tasks.Go(func() { s.watchEpochs(ctx) })
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
+	tasks.Go(func() { s.repeatTask(ctx, "repair", rebuildInterval, s.repairRequests, s.repairRecentGaps) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
 	tasks.Go(func() { s.repeatTask(ctx, "sync", journalSyncInterval, nil, s.syncJournal) })
 	tasks.Go(func() { s.repeatTask(ctx, "upload", checkpointInterval, s.manifestWritten, s.uploads.uploadCheckpoint) })
