@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -68,7 +69,10 @@ func (f *follower) followGroup(ctx context.Context, group []*replica, newest *po
 	if previous.Epoch >= newest.Epoch {
 		return nil
 	}
-	if previous.canReach(newest, maxFollowLag) && !f.shouldCopy(ctx, group, previous, newest) {
+	needsFlush := func(shard *catalog.Shard) bool { return shard.FlushedIndex > previous.Cuts.GetIndex(shard.ID) }
+	isCopied := slices.ContainsFunc(f.options.Catalog.State().ListShards(), needsFlush) &&
+		f.shouldCopy(ctx, group, previous, newest)
+	if previous.canReach(newest, maxFollowLag) && !isCopied {
 		defer prometheus.NewTimer(f.metrics.advanceSeconds).ObserveDuration()
 		if err := f.catchUp(ctx, group, newest); !model.HasCode(err, model.CodeGone) {
 			return err

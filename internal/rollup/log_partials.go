@@ -180,12 +180,6 @@ func (s *summarizer) getLogPartials(
 	if err := s.checkPreparationTime(entries); err != nil {
 		return nil, err
 	}
-	// Every replica, and so every investigation, waits for each leader's partials. They therefore share its processors with
-	// the batches as a tenant of their own, instead of getting what those leave.
-	suspension := admission.Suspend(ctx)
-	defer suspension.Resume()
-	ctx, request := admission.Start(suspension.GetContext(), admission.Ingest, "")
-	defer request.Finish()
 	readMemtable := func(entries model.LogRange) error {
 		build := func(ctx context.Context) (*dividedPartials, int64, error) {
 			return s.buildMemtablePartials(ctx, entries, rules)

@@ -10,6 +10,8 @@ import (
 func TestSaturatedIngestDoesNotStarvePartials(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.ingestWhileStopped(time.Second)
-	_, err := c.stores[0].getLogPartials(startSaturatedIngest(t), model.LogRange{Through: uint64(len(c.logs[0]))}, 0)
-	c.requireSuccess(err)
+	ctx, store := startSaturatedIngest(t), c.stores[0]
+	store.PrepareCuts(ctx, []model.LogRange{{Through: uint64(len(c.logs[0]))}})
+	c.requireSuccess(ctx.Err())
+	c.requireSuccess(store.followEpochs(ctx))
 }

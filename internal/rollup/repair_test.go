@@ -84,7 +84,8 @@ func TestReplicasThatAllLagCopyNothing(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.ingestInOrder(5)
 	c.ingestWhileStopped(2 * maxResumeLag)
-	c.runOnAll((*Store).followEpochs)
+	c.flushShard(0)
+	c.requireSuccess(c.stores[0].followEpochs(t.Context()))
 	c.runOnAll((*Store).updateReplicas)
 	c.requireNoGaps()
 }
