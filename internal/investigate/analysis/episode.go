@@ -1,0 +1,200 @@
+package analysis
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// A record keeps up to maxEndedCount episodes that have ended within maxEndedAge.
+	maxEndedCount = 64
+	maxEndedAge   = 26 * time.Hour
+)
+
+// Episode is one fault, from its onset to its end.
+type Episode struct {
+	// ID stays the same between ticks, also if the diagnosis is refined.
+	ID string
+	// Times ends at the tick while the episode is ongoing.
+	Times    model.TimeRange
+	HasEnded bool
+	// Diagnosis is that of the last tick at which the episode was ongoing. Its Links are the members.
+	Diagnosis *attribution.Diagnosis
+	// Findings is Content.Fleet or, after the end, the part of that tick's that Diagnosis refers to.
+	Findings *Findings
+	// Levels measures the fault before and after its onset. It is nil if either level is unknown.
+	Levels *Levels
+}
+
+// Levels is the two values of a figure.
+type Levels struct{ Baseline, Current float64 }
+
+// hasMember reports whether a symptom of service belongs to e.
+func (e *Episode) hasMember(service string) bool {
+	return slices.ContainsFunc(e.Diagnosis.Links, func(link localize.Link) bool { return link.Service == service })
+}
+
+// continues reports whether e is the same fault as earlier, an episode of the previous tick.
+func (e *Episode) continues(earlier *Episode) bool {
+	return e.Times.Overlaps(earlier.Times) && (e.Diagnosis.Service == earlier.Diagnosis.Service ||
+		e.hasMember(earlier.Diagnosis.GetSymptom().Service))
+}
+
+// TrackEpisodes gives IDs to c.Episodes, which are the ongoing ones, and appends the episodes of previous that have
+// ended after retainedFromNanos. previous can be nil.
+func (c *Content) TrackEpisodes(previous *Content, retainedFromNanos int64) {
+	var earlier []*Episode
+	if c.ObservedFromNanos = c.Current.Start; previous != nil {
+		earlier = previous.Episodes
+		if previous.Current.End >= c.Current.Start {
+			c.ObservedFromNanos = min(previous.ObservedFromNanos, c.Current.Start)
+		}
+	}
+	c.assignIDs(earlier)
+	var ended []*Episode
+	for _, episode := range earlier {
+		if slices.ContainsFunc(c.Episodes, func(ongoing *Episode) bool { return ongoing.continues(episode) }) {
+			continue
+		} else if !episode.HasEnded {
+			episode = c.endEpisode(episode)
+		}
+		if episode != nil {
+			ended = append(ended, episode)
+		}
+	}
+	slices.SortStableFunc(ended, func(left, right *Episode) int { return cmp.Compare(right.Times.End, left.Times.End) })
+	for index, episode := range ended {
+		if index < maxEndedCount && episode.Times.End > c.Current.End-int64(maxEndedAge) &&
+			episode.Times.Start >= retainedFromNanos {
+			c.Episodes = append(c.Episodes, episode)
+		} else { // The time of a dropped episode must not pass for a healthy one.
+			c.ObservedFromNanos = max(c.ObservedFromNanos, min(episode.Times.End, c.Current.Start))
+		}
+	}
+}
+
+// assignIDs gives each of c.Episodes the ID of the one of earlier that it continues, or else a new one. If an episode has
+// split, the part with the same service keeps the ID.
+func (c *Content) assignIDs(earlier []*Episode) {
+	unassigned := slices.Clone(earlier)
+	for _, needsSameService := range [...]bool{true, false} {
+		for _, episode := range c.Episodes {
+			index := slices.IndexFunc(unassigned, func(other *Episode) bool {
+				return episode.continues(other) && (!needsSameService || other.Diagnosis.Service == episode.Diagnosis.Service)
+			})
+			if episode.ID == "" && index >= 0 {
+				episode.ID = unassigned[index].ID
+				unassigned = slices.Delete(unassigned, index, index+1)
+			}
+		}
+	}
+	for rank, episode := range c.Episodes {
+		hash := xxh3.HashString(fmt.Sprint(episode.Diagnosis.Service, c.Current.End, rank))
+		episode.ID = cmp.Or(episode.ID, fmt.Sprintf("%016x", hash))
+	}
+}
+
+// endEpisode returns an ended copy of an episode that c no longer has. It returns nil unless c has seen the end of its
+// symptom, because further records have otherwise refuted the episode.
+func (c *Content) endEpisode(episode *Episode) *Episode {
+	fault := episode.Diagnosis.GetSymptom()
+	index := slices.IndexFunc(c.Ended, func(symptom *detect.Symptom) bool {
+		return symptom.Service == fault.Service && symptom.Kind == fault.Kind &&
+			c.Fleet.Timeline.GetTimes(symptom.Cells).Overlaps(episode.Times)
+	})
+	if index < 0 {
+		return nil
+	}
+	ended := copyEpisode(episode)
+	ended.HasEnded, ended.Times.End = true, min(c.Fleet.Timeline.GetTimes(c.Ended[index].Cells).End, episode.Times.End)
+	for _, link := range ended.Diagnosis.Links {
+		endCell := ended.Findings.Timeline.FindCell(link.Cells, ended.Times.End)
+		link.IsOngoing, link.Cells.End = false, max(endCell, link.Cells.First+1)
+	}
+	return ended
+}
+
+// copyEpisode returns a deep copy of episode, with only the findings of the services that its report can name.
+func copyEpisode(episode *Episode) *Episode {
+	isNamed := listNamedServices(episode.Diagnosis)
+	shallowCopy, findings := *episode, *episode.Findings
+	findings.Services = slices.DeleteFunc(slices.Clone(findings.Services), func(service *detect.Findings) bool {
+		return !isNamed[service.Service]
+	})
+	shallowCopy.Findings = &findings
+	data, _ := (&Content{Episodes: []*Episode{&shallowCopy}}).Encode() // It is part of a decoded record.
+	content, _ := codec.Decode(data)
+	return content.Episodes[0]
+}
+
+func listNamedServices(diagnosis *attribution.Diagnosis) map[string]bool {
+	isNamed := map[string]bool{diagnosis.Service: true, diagnosis.Candidate.Service: true}
+	for _, link := range diagnosis.Links {
+		isNamed[link.Service] = true
+	}
+	for _, callPath := range diagnosis.CallPaths {
+		isNamed[callPath.Service], isNamed[callPath.Symptom.Service] = true, true
+	}
+	for _, trigger := range diagnosis.Triggers {
+		isNamed[trigger.Service] = true
+	}
+	symptoms := []*detect.Symptom{diagnosis.Mechanism, diagnosis.Outcome}
+	if load := diagnosis.Load; load != nil {
+		for _, flow := range load.Flows {
+			symptoms = append(symptoms, &flow.Symptom)
+		}
+		if load.Cache != nil {
+			symptoms = append(symptoms, load.Cache.Failures, load.Cache.Metric)
+		}
+	}
+	for _, symptom := range symptoms {
+		if symptom != nil {
+			isNamed[symptom.Service] = true
+		}
+	}
+	return isNamed
+}
+
+// Restrict returns e as a request about scope sees it, without the members outside scope, or nil if it has no other.
+// isMeasurable is false if only records outside scope show the fault.
+func (e *Episode) Restrict(scope *localize.Scope) (_ *Episode, isMeasurable bool) {
+	if scope.Root == "" {
+		return e, true
+	}
+	isOutside := func(symptom *detect.Symptom) bool { return scope.Services[symptom.Service] == nil }
+	restricted, diagnosis, candidate := *e, *e.Diagnosis, *e.Diagnosis.Candidate
+	restricted.Diagnosis, diagnosis.Candidate = &diagnosis, &candidate
+	candidate.Links = slices.DeleteFunc(slices.Clone(candidate.Links), func(link localize.Link) bool {
+		return isOutside(link.Symptom)
+	})
+	diagnosis.PossibleEffects = slices.DeleteFunc(slices.Clone(diagnosis.PossibleEffects), isOutside)
+	candidate.CallPaths = slices.DeleteFunc(slices.Clone(candidate.CallPaths), func(callPath *localize.CallPath) bool {
+		return scope.Services[callPath.Service] == nil
+	})
+	switch {
+	case len(candidate.Links) == 0:
+		return nil, true
+	case len(candidate.CallPaths) > 0, len(e.Diagnosis.CallPaths) == 0 && !isOutside(e.Diagnosis.GetSymptom()):
+		return &restricted, true
+	}
+	// The calls of any service measure a dependency as a whole.
+	index := slices.IndexFunc(candidate.Links, func(link localize.Link) bool {
+		return link.IsOutbound && link.IsTraceable() && link.Peer == diagnosis.Service
+	})
+	if index < 0 || diagnosis.Kind != attribution.KindDependency || diagnosis.Separator != nil {
+		return &restricted, false
+	}
+	calls := candidate.Links[index]
+	candidate.Links = slices.Insert(slices.Delete(candidate.Links, index, index+1), 0, calls)
+	restricted.Levels = &Levels{calls.Baseline, calls.Current}
+	return &restricted, true
+}

@@ -1,0 +1,153 @@
+// Package analysis has the record of a standing analysis, and selects the part of it that answers a request. It does
+// no I/O.
+//
+// Invariants:
+//   - A decoded Record is immutable, and all requests of its tick share it.
+//   - The cells of a symptom index the Timeline of its own Findings, which is that of the Record unless its Episode
+//     has ended.
+package analysis
+
+import (
+	"encoding/json"
+	"reflect"
+
+	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/analysis/objectgraph"
+	"github.com/epochstore/epochstore/internal/investigate/bounds"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/changes"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// Content is what a tick stores: the outcome of a fleet-wide search without windows, and the episodes of earlier ticks.
+type Content struct {
+	// Current is the window that was searched. It ends at the tick.
+	Current model.TimeRange
+	// ObservedFromNanos is the start of the time that this tick and its predecessors have searched without a gap.
+	ObservedFromNanos int64
+	Fleet             *Findings
+	// Callees has the call graph.
+	Callees map[string][]string
+	// Changes are those before the ongoing episodes. See localize.Scope.
+	Changes []changes.Change
+	// Episodes has the ongoing ones by rank, and then the ended ones, the latest first.
+	Episodes []*Episode
+	// Evidence has the greatest detect.Symptom.Evidence of each service, also if the fleet's threshold is higher.
+	Evidence map[string]float64
+
+	// The remaining fields are those of a report.Analysis. Bounds is set only without an ongoing episode.
+
+	Unexplained, Ended []*detect.Symptom
+	Notes, Omissions   []string
+	Coverage           []coverage.Coverage
+	Bounds             []*bounds.Result
+}
+
+// Findings is the stored part of a localize.Scope.
+type Findings struct {
+	Timeline    *changepoint.Timeline
+	Services    []*detect.Findings
+	Deliveries  map[string][2]localize.Delivery
+	MinEvidence float64
+}
+
+// Record is a Content with its indexes.
+type Record struct {
+	*Content
+	callers map[string][]string
+	scopes  map[*Findings]*localize.Scope
+}
+
+// The interface values are those of filters, separators and segments.
+var codec = objectgraph.NewCodec[Content](
+	reflect.TypeFor[string](), reflect.TypeFor[bool](), reflect.TypeFor[int](), reflect.TypeFor[int64](),
+	reflect.TypeFor[float64](), reflect.TypeFor[json.Number](), reflect.TypeFor[model.Time](),
+	reflect.TypeFor[[]string](), reflect.TypeFor[[]any](), reflect.TypeFor[[]byte](), reflect.TypeFor[json.RawMessage](),
+)
+
+// GetVersion returns the version of the encoding, which changes with any field that a Content can reach.
+func GetVersion() uint32 { return uint32(codec.GetFingerprint()) }
+
+// Encode returns the bytes that docs/formats/analysis-record.md describes.
+func (c *Content) Encode() ([]byte, error) { return codec.Encode(c) }
+
+// Decode returns the Record of the result of Content.Encode, and an estimate of its memory.
+func Decode(data []byte) (_ *Record, sizeBytes int64, _ error) {
+	const bytesPerEncodedByte = 16
+	content, err := codec.Decode(data)
+	if err != nil {
+		return nil, 0, err
+	}
+	return NewRecord(content), bytesPerEncodedByte * int64(len(data)), nil
+}
+
+// NewRecord indexes content, which must not change afterwards.
+func NewRecord(content *Content) *Record {
+	record := &Record{Content: content, callers: map[string][]string{}, scopes: map[*Findings]*localize.Scope{}}
+	for caller, callees := range content.Callees {
+		for _, callee := range callees {
+			record.callers[callee] = append(record.callers[callee], caller)
+		}
+	}
+	record.indexFindings(content.Fleet)
+	for _, episode := range content.Episodes {
+		record.indexFindings(episode.Findings)
+	}
+	return record
+}
+
+func (r *Record) indexFindings(findings *Findings) {
+	if r.scopes[findings] == nil {
+		r.scopes[findings] = &localize.Scope{
+			Timeline: findings.Timeline, Deliveries: findings.Deliveries, MinEvidence: findings.MinEvidence,
+			Changes: r.Changes,
+		}
+		r.scopes[findings].SetExamined(findings.Services)
+	}
+}
+
+// GetService returns the findings of a service at the tick, or nil.
+func (r *Record) GetService(name string) *detect.Findings { return r.scopes[r.Fleet].Services[name] }
+
+// ListEdges returns what service calls and what calls it, in no particular order.
+func (r *Record) ListEdges(service string) (callees, callers []string) {
+	return r.Callees[service], r.callers[service]
+}
+
+// GetScope returns all services of findings, which r has, for a request about root. Only its Graph may be changed.
+func (r *Record) GetScope(findings *Findings, root string) *localize.Scope {
+	scope := r.scopes[findings].ShareFindings()
+	scope.Root, scope.Graph = root, callgraph.Graph{ListImpliedEdges: r.ListEdges}
+	return scope
+}
+
+// SelectScope returns root and all that it calls, or the fleet if root is empty. isKnown is false unless root has spans,
+// and the graph has all callees.
+func (r *Record) SelectScope(root string) (_ *localize.Scope, isKnown bool) {
+	scope := r.GetScope(r.Fleet, root)
+	if root == "" {
+		return scope, true
+	}
+	scope.KeepServices(scope.Graph.ListDownstream(root))
+	for service := range scope.IterateFindings() {
+		if service.HasUnnamedCalls || service.HasCalls && len(service.Peers) == 0 {
+			return scope, false
+		}
+	}
+	return scope, scope.SumRates(model.Traces, root) > 0
+}
+
+// SetScope stores the findings, the call graph and the changes of the scope of a fleet-wide search.
+func (c *Content) SetScope(scope *localize.Scope) {
+	c.Fleet = &Findings{Timeline: scope.Timeline, Deliveries: scope.Deliveries, MinEvidence: scope.MinEvidence}
+	c.Callees, c.Changes = make(map[string][]string, len(scope.Services)), scope.Changes
+	for _, name := range scope.ListServices() {
+		c.Fleet.Services = append(c.Fleet.Services, scope.Services[name])
+		if callees := scope.Graph.ListCallees(name); len(callees) > 0 {
+			c.Callees[name] = callees
+		}
+	}
+}
