@@ -99,6 +99,8 @@ type Investigation struct {
 	Gaps         []string         `json:"gaps"`         // One sentence for each thing that could not be seen.
 
 	ScopeServiceCount int `json:"scope_service_count"` // The number of services that were examined.
+	// SearchedThrough is set if the causes are those of the standing analysis, which has searched the records before it.
+	SearchedThrough time.Time `json:"searched_through,omitzero"`
 
 	Completeness string `json:"completeness,omitempty"` // Of Current.
 	// Services has those that wait for records or have unaccounted instances. MissingShare is the highest of theirs.
@@ -161,6 +163,8 @@ type Cause struct {
 	Chain          []ChainLink    `json:"chain,omitempty"` // Triggers, then mechanisms, then impacts.
 	// Explains has up to 1,000 symptoms that the cause accounts for, if the request has Alerts.
 	Explains []ExplainedSymptom `json:"explains,omitempty"`
+	// Episode is the same in all results about one fault that have a SearchedThrough.
+	Episode string `json:"episode,omitempty"`
 }
 
 // ExplainedSymptom is a change in one signal of a service.

@@ -64,7 +64,10 @@ func runInvestigation(ctx context.Context, load suite.Loader, url string) (resul
 	}
 	var target tenant
 	if url == "" {
-		target, err = store.LoadMemory(input)
+		var memory *store.Memory
+		if memory, err = store.LoadMemory(input); err == nil {
+			target, err = memory, memory.RunAnalyzer(ctx, input.Request.Current)
+		}
 	} else {
 		var tenantClient *client.Client
 		if tenantClient, err = client.New(client.Options{URLs: []string{url}, Tenant: "accuracy-" + client.NewSession()}); err == nil {

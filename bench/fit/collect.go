@@ -58,7 +58,7 @@ func collectChoices(ctx context.Context, c suite.Case, caseIndex int) ([]choice,
 	if err != nil {
 		return nil, err
 	}
-	_, incidents, err := memory.Engine.AnalyzeWithHypotheses(ctx, memory.Snapshot, input.Request)
+	incidents, err := memory.Engine.ListHypotheses(ctx, memory.Snapshot, input.Request)
 	causes := label.Causes
 	if label.IsAmbiguous { // Each of the two explanations is true in every other case.
 		causes = causes[min(caseIndex%2, len(causes)):min(caseIndex%2+1, len(causes))]

@@ -1163,6 +1163,7 @@ components:
         summary: {type: string}
         detail: {type: string, description: "The error message, log record or slow statement."}
         example_trace_id: {type: string}
+        episode: {type: string, description: The same in all results about one fault that have searched_through.}
         events: {type: array, items: {$ref: '#/components/schemas/Event'}}
         path: {type: array, items: {type: string}}
         figures: {type: array, items: {$ref: '#/components/schemas/Figure'}}
@@ -1302,6 +1303,7 @@ components:
         ruled_out: {type: array, items: {$ref: '#/components/schemas/RuledOut'}}
         gaps: {type: array, items: {type: string}}
         scope_service_count: {type: integer, format: int64}
+        searched_through: {type: string, format: date-time, description: "Set if the causes are those of the standing analysis, which has searched the records before it."}
         completeness: {type: string, enum: [complete, estimated, incomplete]}
         services: {type: array, items: {$ref: '#/components/schemas/ServiceVerdict'}, description: Those that wait or have unaccounted instances.}
         missing_share: {type: number, description: The highest of services.}

@@ -20,7 +20,11 @@ func (a *onsetStage) dateReport(ctx context.Context, diagnoses []*attribution.Di
 		symptoms = slices.Concat(a.unexplained, endedSymptoms)
 		symptoms = symptoms[:min(len(symptoms), 1)]
 	}
-	for _, diagnosis := range diagnoses[:min(len(diagnoses), detailedCauseCount)] {
+	datedCount := len(diagnoses)
+	if !a.followUp.isStanding {
+		datedCount = min(datedCount, detailedCauseCount)
+	}
+	for _, diagnosis := range diagnoses[:datedCount] {
 		for _, symptom := range report.ListDatedSymptoms(a.scope, diagnosis) {
 			if !slices.Contains(symptoms, symptom) {
 				symptoms = append(symptoms, symptom)

@@ -34,6 +34,7 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 	details.addRefusalNotes()
 	details.removeSymptomsOfEmptyWindow()
 	details.addDoubts()
+	details.recordSigns()
 	details.scope.SelectSymptoms()
 	details.scope.ConfirmLostRequests()
 	if err := onsets.removeLossesOfCallees(ctx); err != nil {

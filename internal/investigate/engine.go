@@ -7,12 +7,14 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -43,6 +45,8 @@ type Engine struct {
 	largeTenants     *cache.Cache[tenantSizeKey, model.EpochNumber]
 	indexDemand      indexDemand
 	examinedServices *prometheus.CounterVec
+	searchReasons    *prometheus.CounterVec
+	searchedSuspects prometheus.Counter
 	rateChanges      *cache.Cache[rateChangeKey, rateChange]
 	calleeHints      *cache.Cache[hintKey, calleeHint]
 	stepLatencies    admission.UsualLatencies // By the method of a remoteStep.
@@ -58,6 +62,8 @@ type EngineOptions struct {
 	) ([]coverage.Coverage, error)
 	// ListStalledTraces is that of coverage.Service. Default: GetCoverage for all services, which is a superset.
 	ListStalledTraces func(ctx context.Context, snapshot catalog.Snapshot, window model.TimeRange) ([]coverage.Coverage, error)
+	// LoadRecord is analysisstore.Store.Load. Without it every request is a search.
+	LoadRecord func(ctx context.Context, snapshot catalog.Snapshot) (_ *analysis.Record, isUsable bool, _ error)
 	// Transport and ResolveSnapshot let steps run on the owners of the rollups. Without them every step is local.
 	Transport       *rpc.Transport
 	ResolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
@@ -86,7 +92,14 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		rateChanges:      cache.New[rateChangeKey, rateChange](cacheBytes / 32),
 		calleeHints:      cache.New[hintKey, calleeHint](cacheBytes / 32),
 	}
+	e.searchReasons = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "epochstore_investigation_searches_total", Help: "Investigations that were no projection, by reason.",
+	}, []string{"reason"})
+	e.searchedSuspects = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "epochstore_investigation_searched_suspects_total", Help: "Services that a projection has searched by themselves.",
+	})
 	if e.Transport != nil {
+		suspectStep.register(e)
 		healthStep.register(e)
 		screenStep.register(e)
 		detailStep.register(e)
@@ -129,46 +142,61 @@ type reader struct {
 	snapshot catalog.Snapshot
 }
 
-// Analyze investigates under snapshot. It ignores the request's Snapshot and MaxWait, and leaves the result's ID empty.
+// Analyze investigates under snapshot: it projects the snapshot's record if that answers request, and otherwise searches.
+// It ignores the request's Snapshot and MaxWait, and leaves the result's ID empty.
 func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request Request) (*report.Result, error) {
-	result, _, err := e.AnalyzeWithHypotheses(ctx, snapshot, request)
-	return result, err
+	if err := validateRequest(&request); err != nil {
+		return nil, err
+	}
+	r := reader{e, snapshot}
+	result, reason, err := r.projectRequest(ctx, request)
+	if reason == "" || err != nil {
+		setMethod(ctx, methodProjection)
+		return result, err
+	}
+	e.searchReasons.WithLabelValues(string(reason)).Inc()
+	found, err := r.searchRequest(ctx, request, false)
+	return found.result, err
 }
 
-// AnalyzeWithHypotheses is Analyze, but also returns every hypothesis that has competed, for fitting the parameters.
-func (e *Engine) AnalyzeWithHypotheses(
-	ctx context.Context, snapshot catalog.Snapshot, request Request,
-) (*report.Result, []*explain.Incident, error) {
+// ListHypotheses searches under snapshot, and returns every hypothesis that has competed, for fitting the parameters.
+func (e *Engine) ListHypotheses(ctx context.Context, snapshot catalog.Snapshot, request Request) ([]*explain.Incident, error) {
 	if err := validateRequest(&request); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	first, err := reader{e, snapshot}.searchCauses(ctx, request, followUp{})
+	found, err := reader{e, snapshot}.searchRequest(ctx, request, false)
+	return found.incidents, err
+}
+
+// searchRequest runs the stages up to three times, and returns the last run, which has a result. See followUp.isStanding.
+func (r reader) searchRequest(ctx context.Context, request Request, isStanding bool) (search, error) {
+	first, err := r.searchCauses(ctx, request, followUp{isStanding: isStanding})
 	if err != nil || first.result != nil {
-		return first.result, first.incidents, err
+		return first, err
 	}
 	if hidden := first.stage.expiry.baselineSignals; hidden != (signalSet{}) {
-		second, err := first.stage.searchCauses(ctx, request, followUp{hiddenSignals: hidden, firstScope: first.stage.scope})
+		second, err := r.searchCauses(ctx, request, followUp{hiddenSignals: hidden, firstScope: first.stage.scope})
 		if err != nil || second.result != nil && len(second.result.Causes) > 0 {
-			return second.result, second.incidents, err
+			return second, err
 		}
 	}
 	// The absence of a cause says nothing about health, because many steps can drop a symptom.
 	measurements, err := first.stage.measureBounds(ctx)
 	if err != nil {
-		return nil, nil, err
+		return first, err
 	}
 	endStep(ctx, "bounds")
 	first.stage.removeRefutedChanges(measurements)
 	last := first
 	if next, isUseful := first.stage.planFollowUp(measurements); isUseful {
-		if last, err = first.stage.searchCauses(ctx, request, next); err != nil || last.result != nil {
-			return last.result, last.incidents, err
+		if last, err = r.searchCauses(ctx, request, next); err != nil || last.result != nil {
+			return last, err
 		}
 		last.stage.removeRefutedChanges(measurements)
 	}
 	last.analysis.Bounds = measurements
-	result, err := last.analysis.BuildResult()
-	return result, last.incidents, err
+	last.result, err = last.analysis.BuildResult()
+	return last, err
 }
 
 // search is the outcome of one run of all stages.

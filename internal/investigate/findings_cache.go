@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/totals"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -33,6 +34,7 @@ type findingsEntry struct {
 	service  string
 	findings []byte      // The result of detect.Findings.Encode.
 	index    *indexEntry // Set in the symptom index.
+	totals   totals.Vector
 }
 
 // examination is a pure function of the cells of each service.
@@ -118,7 +120,8 @@ func (x examination) computeEntries(
 		}
 		value := &values[indexes[key]]
 		value.Value = append(value.Value, entry)
-		value.SizeBytes += int64(2*int(unsafe.Sizeof(entry)) + len(entry.service) + cap(entry.findings) + entry.index.getSizeBytes())
+		value.SizeBytes += int64(2*int(unsafe.Sizeof(entry)) + len(entry.service) + cap(entry.findings) + entry.index.getSizeBytes() +
+			entry.totals.GetSizeBytes())
 	}
 	return values, nil
 }

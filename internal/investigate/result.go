@@ -7,63 +7,81 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
 
+// buildAnalysis runs the evidence queries of diagnoses, which a search has found.
 func (a *reportStage) buildAnalysis(
 	ctx context.Context, diagnoses []*attribution.Diagnosis, endedSymptoms []*detect.Symptom,
 ) (report.Analysis, error) {
-	windows := a.getReportedWindows(diagnoses)
-	plans, err := a.collectEvidence(ctx, diagnoses, windows)
-	if err != nil {
-		return report.Analysis{}, err
-	}
-	if len(diagnoses) == 0 {
+	windows := a.getReportedWindows(nil, nil)
+	if len(diagnoses) > 0 {
+		windows = a.getReportedWindows(a.scope, diagnoses[0])
+	} else {
 		a.addWeakSymptomNote()
 		a.addDriftNotes()
 	}
+	plans := make([]*report.CausePlan, len(diagnoses))
+	for rank, diagnosis := range diagnoses {
+		plans[rank] = report.PlanCause(a.scope, diagnosis, a.getPlanOptions(windows), rank < detailedCauseCount)
+	}
+	return a.newAnalysis(windows, plans, endedSymptoms), a.runEvidence(ctx, plans)
+}
+
+// newAnalysis returns the input of the report, for a search and a projection alike.
+func (a *coverageStage) newAnalysis(windows callgraph.Windows, plans []*report.CausePlan, ended []*detect.Symptom) report.Analysis {
 	if len(a.request.Alerts) > 0 {
-		a.omissions = append(a.omissions, report.DescribeAlerts(a.request.Alerts, a.request.Condition, describeNamedChange(a.request.Symptom)))
+		a.omissions = append(a.omissions,
+			report.DescribeAlerts(a.request.Alerts, a.request.Condition, describeNamedChange(a.request.Symptom)))
 	}
 	return report.Analysis{
 		SnapshotID: a.snapshot.ID, Scope: a.scope, Current: windows.Current, Baseline: windows.Baseline,
 		IsOpenEnded: a.request.Current.IsZero() || a.request.IsOpenEnded, Coverage: a.coverage,
-		Plans: plans, Unexplained: a.unexplained,
-		Ended: endedSymptoms,
+		Plans: plans, Unexplained: a.unexplained, Ended: ended,
 		Notes: a.notes, Omissions: a.omissions, Expiry: a.expiry.omission,
-	}, nil
+	}
 }
 
-// collectEvidence runs the evidence queries of diagnoses.
-func (a *reportStage) collectEvidence(
-	ctx context.Context, diagnoses []*attribution.Diagnosis, windows callgraph.Windows,
-) ([]*report.CausePlan, error) {
-	options := report.PlanOptions{Windows: windows, ListsExplained: len(a.request.Alerts) > 0}
-	plans := make([]*report.CausePlan, len(diagnoses))
-	for index, diagnosis := range diagnoses {
-		plans[index] = report.PlanCause(a.scope, diagnosis, options, index < detailedCauseCount)
+func (a *scopeReader) getPlanOptions(windows callgraph.Windows) report.PlanOptions {
+	return report.PlanOptions{Windows: windows, ListsExplained: len(a.request.Alerts) > 0}
+}
+
+// runEvidence sets the rows of the queries of plans. Each runs on the owner of its service, which has the row counts that
+// validate its cached result.
+func (r reader) runEvidence(ctx context.Context, plans []*report.CausePlan) error {
+	var services []string
+	queriesByService := map[string][]*report.Query{}
+	for _, plan := range plans {
+		for _, q := range plan.Queries {
+			service := q.GetService()
+			if queriesByService[service] = append(queriesByService[service], q); len(queriesByService[service]) == 1 {
+				services = append(services, service)
+			}
+		}
 	}
-	return plans, admission.ForEach(ctx, len(plans), maxCauses, func(ctx context.Context, causeIndex int) error {
-		queries := plans[causeIndex].Queries
+	return admission.ForEach(ctx, len(services), len(services), func(ctx context.Context, serviceIndex int) error {
+		queries := queriesByService[services[serviceIndex]]
 		requests := make([]query.Request, len(queries))
 		for index := range queries {
 			requests[index] = queries[index].Request
 		}
-		rows, err := a.queryOwner(ctx, diagnoses[causeIndex].Service, requests...)
+		rows, err := r.queryOwner(ctx, services[serviceIndex], requests...)
 		for index := range rows {
-			queries[index].Request, queries[index].Rows = requests[index], rows[index]
+			queries[index].Rows = rows[index]
 		}
 		return err
 	})
 }
 
 // getReportedWindows returns the windows of the request, with those of the first cause in place of any that it omits.
-func (a *reportStage) getReportedWindows(diagnoses []*attribution.Diagnosis) callgraph.Windows {
+// first, which can be nil, has the timeline of scope.
+func (a *scopeReader) getReportedWindows(scope *localize.Scope, first *attribution.Diagnosis) callgraph.Windows {
 	windows := callgraph.Windows{Baseline: a.windows.baseline, Current: a.windows.current}
-	if len(diagnoses) > 0 && windows.Baseline.IsEmpty() {
-		windows = report.ChooseWindows(a.scope, diagnoses[0], windows.Current, !a.request.Current.IsZero())
+	if first != nil && windows.Baseline.IsEmpty() {
+		windows = report.ChooseWindows(scope, first, windows.Current, !a.request.Current.IsZero())
 	}
 	if windows.Baseline.IsEmpty() {
 		windows.Baseline = model.TimeRange{

@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"github.com/epochstore/epochstore/internal/coverage"
+	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 )
@@ -19,6 +20,9 @@ type gaps struct {
 	refuted []detect.Symptom
 	// hasUnreadHistory means that followUp.readsHistory can show a symptom.
 	hasUnreadHistory bool
+	// triggerNotes and signs are for an analysis.Content.
+	triggerNotes []string
+	signs        map[string][]analysis.Sign
 }
 
 // scopeReader is the windows and the services of a request, and reads their records.

@@ -70,7 +70,7 @@ func (r reader) examineForIndex(ctx context.Context, task servicesTask) ([]findi
 			entry.isClear, findings.MinScore = true, score
 		}
 		findings.Score, findings.Symptoms = 0, nil
-		return findingsEntry{rollups.Service, findings.Encode(), entry}
+		return findingsEntry{service: rollups.Service, findings: findings.Encode(), index: entry}
 	})
 	return slices.DeleteFunc(entries, func(entry findingsEntry) bool { return len(entry.index.activeTimes) == 0 }), err
 }

@@ -89,7 +89,8 @@ func (a *changeStage) addChangeNotes(ctx context.Context, lookup changes.Lookup,
 	entries, err := a.GetCoverage(ctx, a.snapshot, tools, times)
 	for _, entry := range entries {
 		if entry.Signal == model.Logs && report.IsLate(&entry, times.End) {
-			a.notes = append(a.notes, report.DescribeLateTool(entry.Service, entry.DeliveredWithoutStops))
+			note := report.DescribeLateTool(entry.Service, entry.DeliveredWithoutStops)
+			a.notes, a.triggerNotes = append(a.notes, note), append(a.triggerNotes, note)
 		}
 	}
 	return err

@@ -127,11 +127,13 @@ type followUp struct {
 	// hiddenSignals is expiry.baselineSignals, and firstScope the scope that all signals have given.
 	hiddenSignals signalSet
 	firstScope    *localize.Scope
+	// isStanding means that the search is that of a tick, so that any of its causes can be the first of a projection.
+	isStanding bool
 }
 
 // planFollowUp returns a followUp, and whether it can find a cause that the detection of a has not.
 func (a *coverageStage) planFollowUp(results []*bounds.Result) (_ followUp, isUseful bool) {
-	next := followUp{changes: map[string][]bounds.Change{}, readsHistory: a.hasUnreadHistory}
+	next := followUp{changes: map[string][]bounds.Change{}, readsHistory: a.hasUnreadHistory, isStanding: a.followUp.isStanding}
 	for _, result := range results {
 		for _, change := range result.Changes {
 			next.changes[result.Service] = result.Changes

@@ -7,12 +7,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate"
+	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/query"
@@ -85,6 +87,33 @@ func (i *Input) getCoverage(
 		return cmp.Or(cmp.Compare(left.Service, right.Service), cmp.Compare(left.Signal, right.Signal))
 	})
 	return entries, nil
+}
+
+// RunAnalyzer gives the snapshot the record that it would have in a cluster, which is one tick old. It runs only as many
+// of the earlier ticks as cover window, up to a few.
+func (m *Memory) RunAnalyzer(ctx context.Context, window client.Window) error {
+	const recordAge, tickSpacing, maxEarlierTickCount = 10 * time.Second, 4 * time.Minute, 3
+	lastSeal, earlierTickCount := time.Unix(0, m.Snapshot.Epoch.SealedAt).Add(-recordAge), time.Duration(0)
+	if !window.IsZero() {
+		earlierTickCount = min(max(lastSeal.Sub(window.Start)/tickSpacing, 0), maxEarlierTickCount)
+	}
+	var record *analysis.Record
+	for ; earlierTickCount >= 0; earlierTickCount-- {
+		snapshot := m.Snapshot
+		snapshot.Epoch = new(*snapshot.Epoch)
+		snapshot.Epoch.SealedAt = lastSeal.Add(-earlierTickCount * tickSpacing).UnixNano()
+		data, err := m.Engine.AnalyzeFleet(ctx, snapshot, record)
+		if record = nil; data != nil {
+			record, _, err = analysis.Decode(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	m.Engine.LoadRecord = func(context.Context, catalog.Snapshot) (*analysis.Record, bool, error) {
+		return record, record != nil, nil
+	}
+	return nil
 }
 
 // Investigate returns the report for request as JSON.

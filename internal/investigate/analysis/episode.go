@@ -38,20 +38,20 @@ type Episode struct {
 // Levels is the two values of a figure.
 type Levels struct{ Baseline, Current float64 }
 
-// hasMember reports whether a symptom of service belongs to e.
-func (e *Episode) hasMember(service string) bool {
+// HasMember reports whether a symptom of service belongs to e.
+func (e *Episode) HasMember(service string) bool {
 	return slices.ContainsFunc(e.Diagnosis.Links, func(link localize.Link) bool { return link.Service == service })
 }
 
 // continues reports whether e is the same fault as earlier, an episode of the previous tick.
 func (e *Episode) continues(earlier *Episode) bool {
 	return e.Times.Overlaps(earlier.Times) && (e.Diagnosis.Service == earlier.Diagnosis.Service ||
-		e.hasMember(earlier.Diagnosis.GetSymptom().Service))
+		e.HasMember(earlier.Diagnosis.GetSymptom().Service))
 }
 
 // TrackEpisodes gives IDs to c.Episodes, which are the ongoing ones, and appends the episodes of previous that have
 // ended after retainedFromNanos. previous can be nil.
-func (c *Content) TrackEpisodes(previous *Content, retainedFromNanos int64) {
+func (c *Content) TrackEpisodes(previous *Record, retainedFromNanos int64) {
 	var earlier []*Episode
 	if c.ObservedFromNanos = c.Current.Start; previous != nil {
 		earlier = previous.Episodes

@@ -10,6 +10,7 @@ package analysis
 import (
 	"encoding/json"
 	"reflect"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/analysis/objectgraph"
@@ -35,8 +36,8 @@ type Content struct {
 	Changes []changes.Change
 	// Episodes has the ongoing ones by rank, and then the ended ones, the latest first.
 	Episodes []*Episode
-	// Evidence has the greatest detect.Symptom.Evidence of each service, also if the fleet's threshold is higher.
-	Evidence map[string]float64
+	// Signs has the definite symptoms of each service, also those below the threshold of the fleet.
+	Signs map[string][]Sign
 
 	// The remaining fields are those of a report.Analysis. Bounds is set only without an ongoing episode.
 
@@ -44,6 +45,15 @@ type Content struct {
 	Notes, Omissions   []string
 	Coverage           []coverage.Coverage
 	Bounds             []*bounds.Result
+	// TriggerNotes are those of Notes that hold for the causes of any scope.
+	TriggerNotes []string
+}
+
+// Sign is what a smaller scope needs to tell whether a detect.Symptom is beyond chance there.
+type Sign struct {
+	Times     model.TimeRange
+	Evidence  float64
+	IsOngoing bool
 }
 
 // Findings is the stored part of a localize.Scope.
@@ -150,4 +160,36 @@ func (c *Content) SetScope(scope *localize.Scope) {
 			c.Callees[name] = callees
 		}
 	}
+}
+
+// ClipCoverage returns the coverage of window, which must be a part of r.Current.
+func (r *Record) ClipCoverage(window model.TimeRange) []coverage.Coverage {
+	entries := slices.Clone(r.Coverage)
+	for index := range entries {
+		entry := &entries[index]
+		if entry.CoveredThrough >= window.End && entry.Status != coverage.StatusLost {
+			entry.Complete, entry.Status, entry.CoveredThrough, entry.OmittedCount = true, coverage.StatusCovered, window.End, 0
+		}
+	}
+	return entries
+}
+
+// HasNewEpisode reports whether r has an episode that previous, which can be nil, lacks.
+func (r *Record) HasNewEpisode(previous *Record) bool {
+	return slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
+		return previous == nil || !slices.ContainsFunc(previous.Episodes, func(other *Episode) bool { return other.ID == episode.ID })
+	})
+}
+
+// ListRoots returns up to maxCount values of a request's service whose scope has an ongoing episode: "", the members, and
+// then their callers.
+func (r *Record) ListRoots(maxCount int) []string {
+	var members []string
+	for _, episode := range r.Episodes {
+		for index := 0; index < len(episode.Diagnosis.Links) && !episode.HasEnded; index++ {
+			members = append(members, episode.Diagnosis.Links[index].Service)
+		}
+	}
+	roots := append([]string{""}, r.GetScope(r.Fleet, "").Graph.ListUpstream(members...)...)
+	return roots[:min(len(roots), maxCount)]
 }

@@ -27,7 +27,7 @@ func getRejectionSample(spans summary.SpanCell) changepoint.Sample {
 }
 
 func getLatencySample(spans summary.SpanCell) changepoint.Sample {
-	return sumLogMillis(spans.LevelSum, spans.Count)
+	return SumLogMillis(spans.LevelSum, spans.Count)
 }
 
 // computeOffsets implements Series.ComputeMixOffsets. selectUsualSpans returns the spans that show the usual level of an

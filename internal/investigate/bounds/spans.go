@@ -17,8 +17,8 @@ const Tables = summary.Health | summary.Operations | summary.Instances
 
 const logPerLevel = math.Ln2 / summary.LevelsPerOctave
 
-// sumLogMillis returns the sum of the logarithms of the milliseconds of spans, from that of their summary.GetLevel.
-func sumLogMillis(levelSum, spanCount int64) changepoint.Sample {
+// SumLogMillis returns the sum of the logarithms of the milliseconds of spans, from that of their summary.GetLevel.
+func SumLogMillis(levelSum, spanCount int64) changepoint.Sample {
 	const logMicrosPerMilli = 3 * math.Ln10
 	count := float64(spanCount)
 	return changepoint.Sample{Sum: float64(logPerLevel*float64(levelSum)) - float64(logMicrosPerMilli*count),
@@ -48,7 +48,7 @@ func ListSpanSeries(options Options, rollups *summary.Summary) []Series {
 	for cell := firstCell; cell < len(requests); cell++ {
 		spans := &requests[cell]
 		failures.Samples[cell], rejections.Samples[cell] = getFailureSample(*spans), getRejectionSample(*spans)
-		latency.Samples[cell] = sumLogMillis(spans.LevelSum, spans.Count)
+		latency.Samples[cell] = SumLogMillis(spans.LevelSum, spans.Count)
 		// A request also gets faster if it tolerates a call that fails fast.
 		badCount := min(max(spans.FailureCount+spans.RejectionCount, rollups.Calls[cell].FailureCount), spans.Count)
 		latency.SuccessShares[cell] = changepoint.Sample{Sum: float64(spans.Count - badCount),
@@ -117,7 +117,7 @@ func listHostSeries(
 			return changepoint.Sample{Sum: share * float64(own.FailureCount), Weight: float64(own.RequestCount)}
 		}))
 		latencies = append(latencies, newSeries(func(_ int, own *summary.InstanceCell) changepoint.Sample {
-			return sumLogMillis(own.LevelSum, own.RequestCount)
+			return SumLogMillis(own.LevelSum, own.RequestCount)
 		}))
 	}
 	return failures, latencies

@@ -45,8 +45,8 @@ func describeGrossChange(service string, change bounds.Change) string {
 	if change.HasBaseline {
 		usual = "against " + formatQuantity(change.Usual, change.Unit) + " before"
 	}
-	return fmt.Sprintf("From %s to %s, the %s was %s, %s.", formatClock(change.Times.Start),
-		formatClock(change.Times.End), subject, formatQuantity(change.Current, change.Unit), usual)
+	return fmt.Sprintf("From %s to %s, the %s was %s, %s.", FormatClock(change.Times.Start),
+		FormatClock(change.Times.End), subject, formatQuantity(change.Current, change.Unit), usual)
 }
 
 // addUndecidedChanges states a few changes that can be planned. A pause forbids no_anomaly if the request is about its

@@ -20,7 +20,8 @@ import (
 // CausePlan is the evidence queries of one cause.
 type CausePlan struct {
 	PlanOptions
-	Queries []*Query
+	Queries   []*Query
+	EpisodeID string // Set by the caller of PlanCause, if the cause has one.
 
 	scope     *localize.Scope
 	diagnosis *attribution.Diagnosis
@@ -40,6 +41,7 @@ type CausePlan struct {
 type PlanOptions struct {
 	Windows        callgraph.Windows // Those of the result.
 	ListsExplained bool              // See client.Cause.Explains.
+	Projection     *Projection       // Set if the diagnosis is that of a standing analysis.
 }
 
 // PlanCause returns the queries for diagnosis. Unless isDetailed, they show only the fault itself.
@@ -140,6 +142,7 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 		Path:  p.findPath(),
 		Onset: model.Time(getOnsetTime(p.scope, symptom)).UTC(), AlreadyPresent: !symptom.HasOnset,
 		Detail: p.findDetail(), Events: p.listEvents(), Figures: []Figure{}, Explains: p.listExplained(),
+		Episode: p.EpisodeID,
 	}
 	if p.example != nil {
 		cause.ExampleTraceID = p.example.GetTraceID()
@@ -210,7 +213,7 @@ func formatOnset(scope *localize.Scope, symptom *detect.Symptom) string {
 	if isDatedByCell(scope, symptom) {
 		return "a time " + formatBounds(scope.GetOnsetBounds(symptom))
 	}
-	return formatClock(getOnsetTime(scope, symptom))
+	return FormatClock(getOnsetTime(scope, symptom))
 }
 
 // describeOnset returns the start of cause.Summary.
@@ -450,7 +453,7 @@ func describeEnd(scope *localize.Scope, symptom *detect.Symptom) string {
 	case symptom.IsOngoing:
 		return ""
 	case last.End-last.Start <= summary.BucketNanos:
-		return ", until " + formatClock(last.End)
+		return ", until " + FormatClock(last.End)
 	case symptom.Cells.End < len(cells) && cells[symptom.Cells.End].Start == last.End:
 		last.End = cells[symptom.Cells.End].End
 	}

@@ -55,7 +55,7 @@ func quoteRecord(record *changes.Record) string {
 	if record.Host != "" && record.Host != sender {
 		sender += " on " + record.Host
 	}
-	return fmt.Sprintf(`At %s, %s logged "%s"`, formatClock(record.TimeNanos), sender, shortenText(record.Text, maxQuoteRunes))
+	return fmt.Sprintf(`At %s, %s logged "%s"`, FormatClock(record.TimeNanos), sender, shortenText(record.Text, maxQuoteRunes))
 }
 
 func (p *CausePlan) planMessageLink(signs *component.Signs, message component.Message) {

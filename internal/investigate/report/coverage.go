@@ -170,7 +170,7 @@ func (a *Analysis) describeHealthyScope(scope *scopeCoverage) string {
 	accepted := scope.services[scope.waitingCount:]
 	switch {
 	case scope.coveredThrough < a.Current.End:
-		summary += fmt.Sprintf(" through %s, where coverage ends", formatClock(scope.coveredThrough))
+		summary += fmt.Sprintf(" through %s, where coverage ends", FormatClock(scope.coveredThrough))
 	case len(accepted) > 0:
 	case scope.pendingFrom < a.Current.End:
 		summary += ", whose known sources have covered the window"
@@ -324,7 +324,7 @@ func selectServiceVerdict(result *Result, service *serviceCoverage, hasOtherDoub
 func (s *serviceCoverage) describeStops(bound coverage.TrafficBound) string {
 	names := slices.Grow(slices.Clone(s.Unaccounted), s.UnaccountedCount)[:s.UnaccountedCount] // Only the first are printed.
 	text := fmt.Sprintf("%s of %s can have ended or be late: records after %s have not arrived, and no fact accounts for that.",
-		formatList(names), s.Service, formatClock(s.lastStopTime))
+		formatList(names), s.Service, FormatClock(s.lastStopTime))
 	if bound.EarlierShare == 0 {
 		return text
 	}
@@ -347,10 +347,10 @@ func (a *Analysis) describeIncompleteSignals(incomplete []Coverage, scope *scope
 			reason = "waiting for " + formatList(entry.LaggingSources)
 		}
 		gaps = append(gaps, fmt.Sprintf("The %s of %s are covered only through %s, %s s before the end of the window (%s).",
-			entry.Signal, entry.Service, formatClock(entry.CoveredThrough.UnixNano()), formatQuantity(entry.LagSeconds, ""), reason))
+			entry.Signal, entry.Service, FormatClock(entry.CoveredThrough.UnixNano()), formatQuantity(entry.LagSeconds, ""), reason))
 	}
 	if dueTime < a.Current.End {
-		gaps = append(gaps, fmt.Sprintf("Records after %s were searched, but more of them can still arrive.", formatClock(dueTime)))
+		gaps = append(gaps, fmt.Sprintf("Records after %s were searched, but more of them can still arrive.", FormatClock(dueTime)))
 	}
 	return gaps
 }

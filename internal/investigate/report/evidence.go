@@ -28,6 +28,12 @@ type Query struct {
 	summary string
 }
 
+// GetService returns the first service that the filter of q selects, or "".
+func (q *Query) GetService() string {
+	services, _ := q.Request.ListServices() // Running q reports an invalid filter.
+	return strings.Join(services[:min(len(services), 1)], "")
+}
+
 // getSeconds returns the length of the range of q.
 func (q *Query) getSeconds() float64 { return time.Duration(q.Request.End - q.Request.Start).Seconds() }
 
@@ -36,13 +42,13 @@ func (q *Query) formatTimes() string {
 }
 
 func formatTimes(times model.TimeRange) string {
-	start, end := formatClock(times.Start), formatClock(times.End)
+	start, end := FormatClock(times.Start), FormatClock(times.End)
 	return "from " + start + " to " + strings.TrimPrefix(end, start[:len(time.DateOnly)+1])
 }
 
 // formatBounds describes an instant that is only known to be in times.
 func formatBounds(times model.TimeRange) string {
-	start, end := formatClock(times.Start), formatClock(times.End)
+	start, end := FormatClock(times.Start), FormatClock(times.End)
 	return "between " + start + " and " + strings.TrimPrefix(end, start[:len(time.DateOnly)+1])
 }
 

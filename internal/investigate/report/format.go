@@ -37,8 +37,8 @@ func formatQuantity(value float64, unit string) string {
 	}
 }
 
-// formatClock includes the date, because a baseline or an onset can be weeks old, and results are stored.
-func formatClock(timeNanos int64) string {
+// FormatClock includes the date, because a baseline or an onset can be weeks old, and results are stored.
+func FormatClock(timeNanos int64) string {
 	return time.Unix(0, timeNanos).UTC().Format(time.DateTime + " UTC")
 }
 

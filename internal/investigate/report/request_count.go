@@ -69,6 +69,10 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 	plan := &requestCountPlan{service: service, times: p.selectImpactTimes(symptom), isOfOutcomes: symptom.IsOutcome()}
 	limitTimes := func(signal model.Signal) model.TimeRange {
 		times, rate := plan.times, p.scope.SumRates(signal, service)
+		isInRollups := signal == model.Traces && symptom.Filter == nil && !p.hasSamplingWeights()
+		if p.Projection != nil && p.Projection.ExtrapolatesCounts && !isInRollups {
+			return p.Projection.moveWindow(model.TimeRange{}, times, 2*symptom.IntervalNanos)
+		}
 		if rate*time.Duration(times.End-times.Start).Seconds() > maxCountedRecords {
 			times.Start = min(-model.FloorTime(-times.Start, minuteNanos), max(times.Start, times.End-minuteNanos))
 			times.End = min(times.End, times.Start+minuteNanos*max(int64(anomalyRecordCount/rate/60), 1))

@@ -13,14 +13,16 @@ import (
 
 // listRuledOut returns the recent releases that are measured to be harmless, and the services that only inherit the
 // degradation of diagnoses. Any other recent release that is not a cause is in undecidedReleases.
-func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []RuledOut, undecidedReleases []Event) {
+func (a *Analysis) listRuledOut(
+	plans []*CausePlan, diagnoses []*attribution.Diagnosis,
+) (ruledOut []RuledOut, undecidedReleases []Event) {
 	causes, origins := map[string][]*attribution.Diagnosis{}, map[string]string{}
 	onsets := map[string]int64{}
-	for _, diagnosis := range slices.Backward(diagnoses) {
+	for index, diagnosis := range slices.Backward(diagnoses) {
 		causes[diagnosis.Service] = append(causes[diagnosis.Service], diagnosis)
 		for _, link := range diagnosis.Links {
 			origins[link.Service] = diagnosis.Service
-			if onset := a.Scope.GetOnset(link.Symptom).Start; !link.IsProvisional {
+			if onset := plans[index].scope.GetOnset(link.Symptom).Start; !link.IsProvisional {
 				onsets[link.Service] = min(onset, cmp.Or(onsets[link.Service], onset))
 			}
 		}
@@ -67,7 +69,7 @@ func (a *Analysis) listRuledOut(diagnoses []*attribution.Diagnosis) (ruledOut []
 					Service: name, Kind: string(attribution.KindRelease),
 					Attributes: map[string]any{versionKey: rollout.Version},
 					Reason: fmt.Sprintf("Version %s appeared by %s, but %s.",
-						rollout.Version, formatClock(rollout.Times.End), reason),
+						rollout.Version, FormatClock(rollout.Times.End), reason),
 				})
 			}
 		}

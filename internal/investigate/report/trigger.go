@@ -244,10 +244,19 @@ func describeTrigger(d *attribution.Diagnosis, trigger *attribution.Trigger) str
 // no trigger of diagnoses. A version that has appeared is ruled out or an observation by itself.
 func (a *Analysis) listChangeEvents(diagnoses []*attribution.Diagnosis) (events []Event) {
 	const maxCount, leadNanos = maxListLength / 3, int64(5 * time.Minute)
-	isTrigger := map[*changes.Change]bool{}
+	type changeKey struct {
+		startNanos int64
+		kind       semconv.ChangeKind
+		id         string
+		services   string
+	}
+	getKey := func(change *changes.Change) changeKey {
+		return changeKey{change.Times.Start, change.Kind, change.ID, strings.Join(change.Services, " ")}
+	}
+	isTrigger := map[changeKey]bool{}
 	for _, d := range diagnoses {
 		for _, trigger := range d.Triggers {
-			isTrigger[trigger.Change] = true
+			isTrigger[getKey(trigger.Change)] = true
 		}
 	}
 	times := model.TimeRange{Start: a.Current.Start - leadNanos, End: a.Current.End}
@@ -257,7 +266,7 @@ func (a *Analysis) listChangeEvents(diagnoses []*attribution.Diagnosis) (events 
 			service := a.Scope.Services[name]
 			return service != nil && (len(service.Rollouts) == 0 || !change.Kind.IsLifecycle())
 		})
-		if serviceIndex >= 0 && change.Kind.IsDeliberate() && change.Times.Overlaps(times) && !isTrigger[change] &&
+		if serviceIndex >= 0 && change.Kind.IsDeliberate() && change.Times.Overlaps(times) && !isTrigger[getKey(change)] &&
 			!change.IsPeriodic && len(events) < maxCount {
 			events = append(events, newChangeEvent(change.Services[serviceIndex], change))
 		}
@@ -268,5 +277,5 @@ func (a *Analysis) listChangeEvents(diagnoses []*attribution.Diagnosis) (events 
 // DescribeLateTool returns the gap of a service that logs changes, and has delivered its logs only until a time.
 func DescribeLateTool(service string, deliveredNanos int64) string {
 	return fmt.Sprintf("The logs of %s, which record changes, have arrived only up to %s, so a trigger can be missing.",
-		service, formatClock(deliveredNanos))
+		service, FormatClock(deliveredNanos))
 }

@@ -37,6 +37,8 @@ type Analysis struct {
 	NamedServices []string
 	// Expiry, if not empty, is the omission that names the signals that have expired in a requested window.
 	Expiry string
+	// SearchedThroughNanos is the tick of the standing analysis that the result is a projection of, or 0.
+	SearchedThroughNanos int64
 }
 
 // BuildResult returns the result of a, without an ID.
@@ -52,27 +54,30 @@ func (a *Analysis) BuildResult() (*Result, error) {
 		Snapshot: a.SnapshotID, Service: a.Scope.Root, Current: NewWindow(a.Current), Baseline: NewWindow(a.Baseline),
 		Symptoms: []Symptom{}, Causes: []Cause{}, ScopeServiceCount: len(a.Scope.Services),
 	}
+	if a.SearchedThroughNanos != 0 {
+		result.SearchedThrough = model.Time(a.SearchedThroughNanos).UTC()
+	}
 	var causeSentence string
 	var diagnoses []*attribution.Diagnosis
+	var plans []*CausePlan // Of diagnoses.
 	for _, plan := range a.Plans {
+		if !plan.IsCause() {
+			if symptom := plan.GetUnexplainedSymptom(); symptom != nil {
+				a.Unexplained = append(a.Unexplained, symptom)
+			}
+			continue
+		}
 		cause, impact, err := plan.BuildCause(a.SnapshotID)
 		if err != nil {
 			return nil, err
 		}
-		isRefuted := plan.isRefuted()
-		if isRefuted && plan.diagnosis.IsProvisional() {
-			continue
-		}
-		if isRefuted || len(cause.Evidence) == 0 {
-			a.Unexplained = append(a.Unexplained, plan.impactSymptom)
-			continue
-		}
 		causeSentence, diagnoses = cmp.Or(causeSentence, plan.headline), append(diagnoses, plan.diagnosis)
+		plans = append(plans, plan)
 		cause.Rank, impact.CauseRank = len(result.Causes)+1, len(result.Causes)+1
 		result.Causes, result.Symptoms = append(result.Causes, cause), append(result.Symptoms, impact)
 	}
-	causeSentence += a.describeCommonSlowdown(diagnoses)
-	ruledOut, undecidedReleases := a.listRuledOut(diagnoses)
+	causeSentence += describeCommonSlowdown(plans)
+	ruledOut, undecidedReleases := a.listRuledOut(plans, diagnoses)
 	result.RuledOut, result.Observations = ruledOut, a.listObservations(
 		append(undecidedReleases, a.listChangeEvents(diagnoses)...))
 	if len(result.Causes) == 0 {
@@ -90,14 +95,16 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	return result, nil
 }
 
-// describeCommonSlowdown returns a space and a sentence if the first of diagnoses and others are slowdowns without a
+// describeCommonSlowdown returns a space and a sentence if the first of plans and others are slowdowns without a
 // mechanism that start together, and otherwise "".
-func (a *Analysis) describeCommonSlowdown(diagnoses []*attribution.Diagnosis) string {
-	slowdowns := slices.DeleteFunc(slices.Clone(diagnoses), func(d *attribution.Diagnosis) bool {
+func describeCommonSlowdown(plans []*CausePlan) string {
+	slowdowns := slices.DeleteFunc(slices.Clone(plans), func(plan *CausePlan) bool {
+		d, first := plan.diagnosis, plans[0]
 		return d.Kind != attribution.KindService && d.Kind != attribution.KindDependency || d.Separator != nil ||
-			d.GetSymptom().Kind != detect.Latency || !a.Scope.HaveSameOnset(d.GetSymptom(), diagnoses[0].GetSymptom())
+			d.GetSymptom().Kind != detect.Latency || plan.scope.Timeline != first.scope.Timeline ||
+			!plan.scope.HaveSameOnset(d.GetSymptom(), first.diagnosis.GetSymptom())
 	})
-	if len(slowdowns) < 2 || slowdowns[0] != diagnoses[0] {
+	if len(slowdowns) < 2 || slowdowns[0] != plans[0] {
 		return ""
 	}
 	return fmt.Sprintf(" %d causes became slow at that time, so they can share a machine or a network.", len(slowdowns))
@@ -118,7 +125,7 @@ func (a *Analysis) listGaps(coverageGaps []string) []string {
 		}
 		if !service.MissingSpans.IsEmpty() && service.CurrentRecords[model.Traces] > 0 {
 			gaps = append(gaps, fmt.Sprintf("Many spans of %s are missing from %s, although its other signals go on.",
-				name, formatClock(service.MissingSpans.Start)))
+				name, FormatClock(service.MissingSpans.Start)))
 		}
 	}
 	if len(gaps) > maxListLength {

@@ -33,12 +33,10 @@ func ChooseWindows(
 // fitWindows moves the windows of an evidence query for symptom, so that its baseline ends with that of the result at
 // the latest, and its anomaly starts in the current window of the result.
 func (p *CausePlan) fitWindows(symptom *detect.Symptom, windows callgraph.Windows) callgraph.Windows {
-	start, end := model.FloorTime(
-		p.Windows.Current.Start,
-		summary.BucketNanos,
-	), p.scope.Timeline.GetTimes(
-		symptom.Cells,
-	).End
+	if p.Projection != nil {
+		return p.projectWindows(symptom, windows)
+	}
+	start, end := model.FloorTime(p.Windows.Current.Start, summary.BucketNanos), p.scope.Timeline.GetTimes(symptom.Cells).End
 	if delay := start - windows.Current.Start; delay > 0 && start < end {
 		windows.Current = model.TimeRange{Start: start, End: min(windows.Current.End+delay, end)}
 	}

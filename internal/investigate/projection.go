@@ -1,0 +1,301 @@
+package investigate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/analysis"
+	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+const methodProjection = "projection"
+
+// searchReason is why the record of a snapshot does not answer a request. The values are labels of a metric.
+type searchReason string
+
+// The reasons. The zero value means that the request is projected.
+const (
+	reasonNoRecord     searchReason = "no_record"
+	reasonNamedSymptom searchReason = "named_symptom"
+	reasonOtherTime    searchReason = "other_time"
+	reasonUnknownScope searchReason = "unknown_scope"
+	reasonNoEpisode    searchReason = "no_episode"
+	reasonUnmeasurable searchReason = "unmeasurable"
+	reasonUnconfirmed  searchReason = "unconfirmed"
+	reasonFurtherCause searchReason = "further_cause"
+)
+
+// projection answers a request from the record of its snapshot. It searches nothing but suspects, and measures each
+// episode in the request's own windows.
+type projection struct {
+	*coverageStage
+	record   *analysis.Record
+	episodes []*analysis.Episode // Restricted to the scope.
+	// reportedWindows are those of the result.
+	reportedWindows callgraph.Windows
+}
+
+// loadRecord returns nil if the snapshot has no usable record.
+func (r reader) loadRecord(ctx context.Context) (*analysis.Record, error) {
+	if r.LoadRecord == nil {
+		return nil, nil
+	}
+	record, isUsable, err := r.LoadRecord(ctx, r.snapshot)
+	if !isUsable {
+		return nil, err
+	}
+	return record, err
+}
+
+// projectRequest returns the result of a valid request, or the reason for which that needs a search.
+func (r reader) projectRequest(ctx context.Context, request Request) (*report.Result, searchReason, error) {
+	if !request.Symptom.IsZero() {
+		return nil, reasonNamedSymptom, nil
+	}
+	record, err := r.loadRecord(ctx)
+	if record == nil {
+		return nil, reasonNoRecord, err
+	}
+	p, reason, err := r.newProjection(record, request)
+	if reason != "" || err != nil {
+		return nil, reason, err
+	}
+	defer endStep(ctx, "project")
+	return p.measureEpisodes(ctx)
+}
+
+// newProjection selects the windows, the scope and the episodes of request. It reads nothing.
+func (r reader) newProjection(record *analysis.Record, request Request) (_ *projection, reason searchReason, err error) {
+	p := &projection{coverageStage: &coverageStage{screenStage: newScreenStage(r, request)}, record: record}
+	if p.windows, p.notes, err = resolveWindows(request, record.Current); err != nil {
+		return nil, "", err
+	} else if !p.hasObservedWindows() {
+		return nil, reasonOtherTime, nil
+	}
+	var isKnown bool
+	if p.scope, isKnown = record.SelectScope(request.Service); !isKnown {
+		return nil, reasonUnknownScope, nil
+	}
+	p.isFleetWide = request.Service == ""
+	if reason := p.selectEpisodes(); reason != "" {
+		return nil, reason, nil
+	}
+	p.reportedWindows = p.getReportedWindows(nil, nil)
+	if len(p.episodes) > 0 {
+		first := p.episodes[0]
+		p.reportedWindows = p.getReportedWindows(record.GetScope(first.Findings, request.Service), first.Diagnosis)
+	}
+	return p, "", nil
+}
+
+// hasObservedWindows reports whether the ticks have searched most of the current window, which follows a retained baseline.
+func (p *projection) hasObservedWindows() bool {
+	current, baseline := p.windows.current, p.windows.baseline
+	observed := current.Intersect(model.TimeRange{Start: p.record.ObservedFromNanos, End: p.record.Current.End})
+	return 2*(observed.End-observed.Start) >= current.End-current.Start && baseline.End <= current.Start &&
+		baseline.Union(current).Start >= p.snapshot.RetainedFrom.GetLatest()
+}
+
+// hasOwnWindows reports whether the request names a window, so that the figures of the record are not its own.
+func (p *projection) hasOwnWindows() bool {
+	return !p.request.Current.IsZero() || !p.windows.baseline.IsEmpty()
+}
+
+// selectEpisodes selects those with a member in scope that overlap the current window, or else are ongoing.
+func (p *projection) selectEpisodes() searchReason {
+	for _, episode := range p.record.Episodes {
+		overlap := episode.Times.Intersect(p.windows.current)
+		if p.request.Current.IsZero() && episode.HasEnded ||
+			!p.request.Current.IsZero() && overlap.End-overlap.Start < summary.BucketNanos {
+			continue
+		}
+		if restricted, isMeasurable := episode.Restrict(p.scope); !isMeasurable {
+			return reasonUnmeasurable
+		} else if restricted != nil && len(p.episodes) < maxCauses {
+			p.episodes = append(p.episodes, restricted)
+		}
+	}
+	// The threshold of a smaller scope is lower than the fleet's, and the bounds of the record are those of its own window.
+	if len(p.episodes) == 0 && (!p.isFleetWide || p.hasOwnWindows()) {
+		return reasonNoEpisode
+	}
+	return ""
+}
+
+// planEpisode returns the evidence queries of the episode at rank.
+func (p *projection) planEpisode(rank int, readsWholeWindows bool) *report.CausePlan {
+	episode, options := p.episodes[rank], p.getPlanOptions(p.reportedWindows)
+	options.Projection = &report.Projection{
+		Baseline: p.findHealthyBaseline(episode), SettledNanos: p.record.Current.End - summary.BucketNanos,
+		ReadsWholeWindows: readsWholeWindows, ExtrapolatesCounts: len(p.record.Fleet.Services) > smallScopeSize,
+	}
+	scope := p.record.GetScope(episode.Findings, p.request.Service)
+	plan := report.PlanCause(scope, episode.Diagnosis, options, rank < detailedCauseCount)
+	plan.EpisodeID = episode.ID
+	return plan
+}
+
+func (p *projection) planEpisodes() []*report.CausePlan {
+	plans := make([]*report.CausePlan, len(p.episodes))
+	for rank := range plans {
+		plans[rank] = p.planEpisode(rank, false)
+	}
+	return plans
+}
+
+// findHealthyBaseline returns the part of the request's baseline before episode. It is empty if that is too short.
+func (p *projection) findHealthyBaseline(episode *analysis.Episode) model.TimeRange {
+	baseline := p.windows.baseline
+	if !baseline.Overlaps(episode.Times) || !episode.Diagnosis.GetSymptom().HasOnset {
+		return baseline
+	}
+	if baseline.End = episode.Times.Start; baseline.End-baseline.Start < report.MinSliceNanos {
+		return model.TimeRange{}
+	}
+	return baseline
+}
+
+// measureEpisodes reads the evidence, the coverage and the suspects in one round trip, and builds the result.
+func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searchReason, error) {
+	plans := p.planEpisodes()
+	var further furtherCauses
+	err := admission.CallAll(ctx, p.projectCoverage,
+		func(ctx context.Context) error { return p.readConfirmedEvidence(ctx, plans) },
+		func(ctx context.Context) (err error) {
+			further, err = p.searchSuspects(ctx)
+			return err
+		})
+	if err != nil {
+		return nil, "", err
+	}
+	plans, reason := p.selectConfirmedPlans(plans)
+	if reason != "" {
+		return nil, reason, nil
+	} else if len(further.plans) > 0 && len(p.scope.Services) <= smallScopeSize {
+		return nil, reasonFurtherCause, nil // A search of the whole scope ranks the causes, and costs little more.
+	}
+	p.notes = append(p.notes, further.notes...)
+	result, err := p.buildProjectedAnalysis(append(plans, further.plans...)).BuildResult()
+	if err == nil && len(result.Causes) == 0 && len(p.episodes) > 0 {
+		return nil, reasonUnconfirmed, nil
+	}
+	return result, "", err
+}
+
+// readConfirmedEvidence runs the queries of plans, and replaces each plan whose slices are too sparse to show its fault.
+func (p *projection) readConfirmedEvidence(ctx context.Context, plans []*report.CausePlan) error {
+	if err := p.runEvidence(ctx, plans); err != nil {
+		return err
+	}
+	var repeatedPlans []*report.CausePlan
+	for rank, plan := range plans {
+		if !p.isConfirmed(p.episodes[rank], plan) {
+			plans[rank] = p.planEpisode(rank, true)
+			repeatedPlans = append(repeatedPlans, plans[rank])
+		}
+	}
+	return p.runEvidence(ctx, repeatedPlans)
+}
+
+// isConfirmed reports whether the rows of plan show the fault of episode: its level in the request's baseline is
+// nearer to that before the onset than to that after it, and its current level is worse.
+func (p *projection) isConfirmed(episode *analysis.Episode, plan *report.CausePlan) bool {
+	const minRemainingShare = 0.5
+	figure, isKnown := plan.MeasureFault()
+	switch levels := episode.Levels; {
+	case !plan.IsCause():
+		return false
+	case !p.hasOwnWindows():
+		return true
+	case !isKnown || levels == nil || plan.HasFixedWindows():
+		return false
+	default:
+		change := levels.Current - levels.Baseline
+		return (levels.Current-figure.Baseline)/change >= minRemainingShare && (figure.Current-figure.Baseline)/change > 0
+	}
+}
+
+// selectConfirmedPlans returns the plans that are confirmed. An unconfirmed one needs a search of a small scope. In a
+// large scope it is a note, because one episode must not make every request repeat the analysis.
+func (p *projection) selectConfirmedPlans(plans []*report.CausePlan) (confirmed []*report.CausePlan, _ searchReason) {
+	for rank, plan := range plans {
+		episode := p.episodes[rank]
+		_, isKnown := plan.MeasureFault()
+		switch service := episode.Diagnosis.Service; {
+		case p.isConfirmed(episode, plan):
+		case len(p.scope.Services) <= smallScopeSize:
+			return nil, reasonUnconfirmed
+		case plan.IsCause() && (!isKnown || episode.Levels == nil || plan.HasFixedWindows()):
+			p.notes = append(p.notes, fmt.Sprintf("The fault of %s could not be measured in both windows of the request.", service))
+		default:
+			p.notes = append(p.notes, fmt.Sprintf("%[1]s has degraded at %[2]s, but the windows of the request do not differ "+
+				"by that. A request about %[1]s would decide.", service, report.FormatClock(episode.Times.Start)))
+			continue
+		}
+		if p.findHealthyBaseline(episode) != p.windows.baseline {
+			p.notes = append(p.notes, fmt.Sprintf("The fault of %s began before the end of the baseline, so it is compared "+
+				"with the time before its onset.", episode.Diagnosis.Service))
+		}
+		confirmed = append(confirmed, plan)
+	}
+	return confirmed, ""
+}
+
+// projectCoverage sets p.coverage. That of the fleet is the record's, if it has the window: other records were not searched.
+func (p *projection) projectCoverage(ctx context.Context) error {
+	if p.isFleetWide && p.windows.current.Intersect(p.record.Current) == p.windows.current {
+		p.coverage = p.record.ClipCoverage(p.windows.current)
+		return nil
+	} else if err := p.loadCoverage(ctx); err != nil {
+		return err
+	}
+	return p.boundMissingTraffic(ctx)
+}
+
+func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.Analysis {
+	record := p.record
+	p.addHeldEpochOmission()
+	p.addRefusalNotes()
+	if p.isFleetWide {
+		p.notes, p.omissions = appendDistinct(p.notes, record.Notes), appendDistinct(p.omissions, record.Omissions)
+	} else {
+		p.notes = appendDistinct(p.notes, record.TriggerNotes)
+	}
+	if !p.request.Current.IsZero() && p.windows.current.End > record.Current.End {
+		p.notes = append(p.notes, "Faults that began after "+report.FormatClock(record.Current.End)+" were not searched.")
+	}
+	selectSymptoms := func(symptoms []*detect.Symptom) []*detect.Symptom {
+		return slices.DeleteFunc(slices.Clone(symptoms), func(symptom *detect.Symptom) bool {
+			return p.scope.Services[symptom.Service] == nil || !p.request.Current.IsZero() &&
+				(!p.scope.Timeline.GetTimes(symptom.Cells).Overlaps(p.windows.current) || p.isMember(symptom.Service))
+		})
+	}
+	p.unexplained = selectSymptoms(record.Unexplained)
+	projected := p.newAnalysis(p.reportedWindows, plans, selectSymptoms(record.Ended))
+	projected.SearchedThroughNanos = record.Current.End
+	if len(plans) == 0 {
+		projected.Bounds = record.Bounds
+	}
+	return &projected
+}
+
+// isMember reports whether a selected episode has a symptom of service.
+func (p *projection) isMember(service string) bool {
+	return slices.ContainsFunc(p.episodes, func(episode *analysis.Episode) bool { return episode.HasMember(service) })
+}
+
+// appendDistinct appends those of added that texts lacks.
+func appendDistinct(texts, added []string) []string {
+	for _, text := range added {
+		if !slices.Contains(texts, text) {
+			texts = append(texts, text)
+		}
+	}
+	return texts
+}
