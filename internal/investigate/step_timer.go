@@ -106,6 +106,12 @@ func (t *StepTimer) observeSteps(durations *prometheus.HistogramVec) {
 	}
 }
 
+// EndSteps ends the last step, whose name is lastName, and adds each step to durations.
+func (t *StepTimer) EndSteps(lastName string, durations *prometheus.HistogramVec) {
+	endStep(context.WithValue(context.Background(), stepTimerKey{}, t), lastName)
+	t.observeSteps(durations)
+}
+
 // startAttempt returns the context of one attempt to coordinate an investigation on this node. Its end adds the
 // attempt's steps to the metrics, and to the StepTimer of ctx.
 func (s *Service) startAttempt(ctx context.Context) (attemptContext context.Context, endAttempt func()) {

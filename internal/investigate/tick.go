@@ -8,11 +8,18 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// AnalyzeFleet returns the encoded record of the tick of snapshot, which continues previous unless that is nil. It
+// GetTick returns the tick of an epoch that was sealed at sealedAt, and the seal time from which an epoch has the next.
+func GetTick(sealedAt int64) (tickNanos, nextSealNanos int64) {
+	tickNanos = getDefaultEnd(sealedAt)
+	return tickNanos, tickNanos + summary.BucketNanos + exportDelayNanos
+}
+
+// AnalyzeFleet returns the content of the record of the tick of snapshot, which continues previous unless that is nil. It
 // returns nil if the tenant has no records up to the tick.
-func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record) ([]byte, error) {
+func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record) (*analysis.Content, error) {
 	found, err := reader{e, snapshot}.searchRequest(ctx, Request{}, true)
 	if err != nil || found.stage == nil || found.stage.windows.current.End != getDefaultEnd(snapshot.Epoch.SealedAt) ||
 		found.analysis.Expiry != "" {
@@ -36,7 +43,7 @@ func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, pr
 		}
 	}
 	content.TrackEpisodes(previous, snapshot.RetainedFrom.GetLatest())
-	return content.Encode()
+	return content, nil
 }
 
 func newEpisode(content *analysis.Content, plan *report.CausePlan) *analysis.Episode {

@@ -34,6 +34,7 @@ import (
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/investigate/analysisstore"
+	"github.com/epochstore/epochstore/internal/investigate/analyzer"
 	"github.com/epochstore/epochstore/internal/investigate/resultstore"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/lookup"
@@ -83,6 +84,7 @@ type services struct {
 	queries        *query.Engine
 	rollups        *rollup.Store
 	analyses       *analysisstore.Store[analysisRecord]
+	analyzer       *analyzer.Analyzer
 	investigations *investigate.Service
 	promQL         *promquery.Engine
 	logQL          *logql.Engine
@@ -162,9 +164,10 @@ func (n *node) createServices() error {
 			Queries: n.queries, GetCoverage: n.coverage.GetOwnCoverage, ListStalledTraces: n.coverage.ListStalledTraces,
 			Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
 			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
-			FindingsBytes: n.getMemoryShare(symptomIndexPercent),
+			FindingsBytes: n.getMemoryShare(symptomIndexPercent), LoadRecord: n.analyses.Load,
 		}),
 	})
+	n.createAnalyzer()
 	n.createAudit()
 	return n.createAlerting()
 }
@@ -263,6 +266,7 @@ func (n *node) runServices(ctx context.Context) {
 	}
 	tasks.Go(func() { n.erasures.Run(ctx) })
 	tasks.Go(func() { n.analyses.Run(ctx) })
+	tasks.Go(func() { n.analyzer.Run(ctx) })
 	tasks.Go(func() { n.purgeExpiredEntries(ctx) })
 	tasks.Go(func() { n.lookups.Run(ctx) })
 	tasks.Go(func() { n.epochMonitor.Run(ctx) })

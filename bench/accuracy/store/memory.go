@@ -102,11 +102,8 @@ func (m *Memory) RunAnalyzer(ctx context.Context, window client.Window) error {
 		snapshot := m.Snapshot
 		snapshot.Epoch = new(*snapshot.Epoch)
 		snapshot.Epoch.SealedAt = lastSeal.Add(-earlierTickCount * tickSpacing).UnixNano()
-		data, err := m.Engine.AnalyzeFleet(ctx, snapshot, record)
-		if record = nil; data != nil {
-			record, _, err = analysis.Decode(data)
-		}
-		if err != nil {
+		var err error
+		if record, err = m.runTick(ctx, snapshot, record); err != nil {
 			return err
 		}
 	}
@@ -114,6 +111,20 @@ func (m *Memory) RunAnalyzer(ctx context.Context, window client.Window) error {
 		return record, record != nil, nil
 	}
 	return nil
+}
+
+// runTick returns the record of snapshot after its encoding, or nil.
+func (m *Memory) runTick(ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record) (*analysis.Record, error) {
+	content, err := m.Engine.AnalyzeFleet(ctx, snapshot, previous)
+	if content == nil {
+		return nil, err
+	}
+	data, err := content.Encode()
+	if err != nil {
+		return nil, err
+	}
+	record, _, err := analysis.Decode(data)
+	return record, err
 }
 
 // Investigate returns the report for request as JSON.
