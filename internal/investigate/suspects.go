@@ -129,7 +129,7 @@ var suspectStep = remoteStep[suspect]{"investigate.suspects.1", reader.examineSu
 // services whose totals differ there.
 func (r reader) examineSuspects(ctx context.Context, task servicesTask) (suspects []suspect, err error) {
 	if len(task.Argument) > 0 {
-		totalsTask := task
+		totalsTask := servicesTask{Services: task.Services, Partitions: task.Partitions, MinEvidence: task.MinEvidence}
 		if err := wire.Unmarshal(task.Argument, &totalsTask.Layout); err != nil {
 			return nil, err
 		}

@@ -106,7 +106,7 @@ func startExclusive(tasks *sync.WaitGroup, running *sync.Map, tenant string, tas
 func (a *Analyzer) runTask(ctx context.Context, tenant string, task func(context.Context) error) {
 	taskContext, cancel := context.WithTimeout(ctx, tickTimeout)
 	defer cancel()
-	taskContext, request := admission.Start(taskContext, admission.Investigation, tenant)
+	taskContext, request := admission.Start(taskContext, admission.Analysis, tenant)
 	defer request.Finish()
 	err := func() (err error) {
 		defer admission.RecoverPanic(&err)
