@@ -132,7 +132,7 @@ func (p *projection) selectEpisodes() searchReason {
 func (p *projection) planEpisode(rank int, readsWholeWindows bool) *report.CausePlan {
 	episode, options := p.episodes[rank], p.getPlanOptions(p.reportedWindows)
 	options.Projection = &report.Projection{
-		Baseline: p.findHealthyBaseline(episode), SettledNanos: p.record.Current.End - summary.BucketNanos,
+		Baseline: p.findHealthyBaseline(episode), TickNanos: p.record.Current.End,
 		ReadsWholeWindows: readsWholeWindows, ExtrapolatesCounts: len(p.record.Fleet.Services) > smallScopeSize,
 	}
 	scope := p.record.GetScope(episode.Findings, p.request.Service)

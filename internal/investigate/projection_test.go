@@ -102,7 +102,9 @@ func (f *analyzedFleet) checkEvidence(result *report.Result) {
 				f.t.Errorf("query=%s does not replay: err=%v", evidence.Query, err)
 			}
 			times := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}
-			if request.Signal == model.Metrics { // An increase needs the preceding point.
+			if strings.Contains(evidence.Summary, "with its template") { // A search also counts those around the onset.
+				continue
+			} else if request.Signal == model.Metrics { // An increase needs the preceding point.
 				times.Start = times.End - 1
 			}
 			for suffix, window := range map[string]report.Window{"in the baseline.": result.Baseline, "during the anomaly.": result.Current} {

@@ -67,7 +67,9 @@ func (p *CausePlan) planMessageLink(signs *component.Signs, message component.Me
 	}
 	request := message.BuildQuery()
 	request.Filter, request.Aggregates = slices.Concat(request.Filter[:2], message.Filters), []query.Aggregate{countRows}
-	counts := p.addComparison("Count of the log records with its template", signs.MessageWindows, request)
+	windows := signs.MessageWindows
+	windows.Current = p.endAtTick(windows.Current)
+	counts := p.addComparison("Count of the log records with its template", windows, request)
 	role := roleMechanism
 	if message.Kind.IsDeliberate() && message.TimeNanos < p.scope.GetOnset(p.diagnosis.FindDatingSymptom()).End {
 		role = roleTrigger

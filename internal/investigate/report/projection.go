@@ -20,8 +20,8 @@ type Projection struct {
 	// Baseline is the part of the request's baseline that is outside the episode. If it is empty, the evidence keeps the
 	// time before the onset.
 	Baseline model.TimeRange
-	// SettledNanos is the time after which records are likely to be added, which would invalidate cached rows.
-	SettledNanos int64
+	// TickNanos is the end of the analysis. Records are still added near it, which invalidates cached rows.
+	TickNanos int64
 	// ReadsWholeWindows replaces the slices by the windows that contain them, for a fault that is too sparse for one.
 	ReadsWholeWindows bool
 	// ExtrapolatesCounts limits the request counts that rollups cannot answer to a slice.
@@ -44,6 +44,14 @@ func (p *CausePlan) projectWindows(symptom *detect.Symptom, windows callgraph.Wi
 	return windows
 }
 
+// endAtTick returns the part of times, which is fixed around an onset, that a projection reads.
+func (p *CausePlan) endAtTick(times model.TimeRange) model.TimeRange {
+	if p.Projection != nil && times.Start < p.Projection.TickNanos {
+		times.End = min(times.End, p.Projection.TickNanos)
+	}
+	return times
+}
+
 // moveWindow returns window if it is inside limits, and otherwise a slice of limits that is at most about as long, and at
 // least minLength. It prefers settled times. Without such a slice it returns limits.
 func (p *Projection) moveWindow(window, limits model.TimeRange, minLength int64) model.TimeRange {
@@ -52,7 +60,8 @@ func (p *Projection) moveWindow(window, limits model.TimeRange, minLength int64)
 	if p.ReadsWholeWindows {
 		return model.TimeRange{Start: limits.Start, End: min(limits.End, limits.Start+wholeWindowFactor*maxLength)}
 	}
-	for _, times := range [...]model.TimeRange{{Start: limits.Start, End: min(limits.End, p.SettledNanos)}, limits} {
+	settled := model.TimeRange{Start: limits.Start, End: min(limits.End, p.TickNanos-summary.BucketNanos)}
+	for _, times := range [...]model.TimeRange{settled, limits} {
 		if !window.IsEmpty() && window.Intersect(times) == window {
 			return window
 		} else if slice := SelectSlice(times, maxLength); slice.End-slice.Start >= max(minLength, MinSliceNanos) {

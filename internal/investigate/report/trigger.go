@@ -141,10 +141,11 @@ func (p *CausePlan) buildVersionQuery(service string, times model.TimeRange) *Qu
 	signal := slices.MaxFunc(model.Signals[:], func(left, right model.Signal) int {
 		return cmp.Compare(p.scope.SumRates(left, service), p.scope.SumRates(right, service))
 	})
+	times = p.endAtTick(model.TimeRange{Start: times.Start, End: max(times.End, times.Start+minuteNanos)})
 	return &Query{summary: "Count of the records of " + service + " by version, at the start of the rollout.",
 		Request: query.Request{
 			Signal: signal, Filter: []query.Filter{FilterEqual("service", service)}, Limit: maxEvidenceRows,
-			Start: model.Time(times.Start), End: model.Time(max(times.End, times.Start+minuteNanos)),
+			Start: model.Time(times.Start), End: model.Time(times.End),
 			GroupBy: []string{"version"}, Aggregates: []query.Aggregate{countRows},
 		}}
 }
@@ -158,12 +159,12 @@ func (p *CausePlan) planReleaseTraces(d *attribution.Diagnosis) {
 	}
 	onset := model.FloorTime(p.scope.GetOnset(d.GetSymptom()).Start, marginNanos)
 	p.addQuery("Count of the spans of each version of "+d.Service+", around the onset.",
-		model.TimeRange{Start: onset - marginNanos, End: onset + 2*marginNanos}, request)
+		p.endAtTick(model.TimeRange{Start: onset - marginNanos, End: onset + 2*marginNanos}), request)
 	if traceID := p.example.GetTraceID(); traceID != "" {
 		request.Step, request.Filter = "", append(request.Filter,
 			query.Filter{Field: "trace_id", Op: query.OpIn, Value: []string{traceID, p.example.GetProducer().TraceID}})
 		p.addQuery("The versions of "+d.Service+" in the example trace.",
-			model.TimeRange{Start: p.example.GetStart() - marginNanos, End: p.example.EndNanos + marginNanos}, request)
+			p.endAtTick(model.TimeRange{Start: p.example.GetStart() - marginNanos, End: p.example.EndNanos + marginNanos}), request)
 	}
 }
 
