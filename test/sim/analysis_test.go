@@ -17,7 +17,7 @@ import (
 // startIncidentLoad sends a fleet that is large enough for a standing analysis, with a bad release from onset on.
 func startIncidentLoad(t *testing.T, cluster *simtest.Cluster, onset time.Time) (_ *loadgen.Incident, stop func()) {
 	fleet, err := loadgen.NewFleet(loadgen.Config{
-		Seed: 1, ServiceCount: 20, HostCount: 40, SeriesPerHost: 20, SpansPerSecond: 400, LogsPerSecond: 40,
+		Seed: 1, ServiceCount: 20, HostCount: 60, SeriesPerHost: 20, SpansPerSecond: 400, LogsPerSecond: 40,
 	})
 	requireSuccess(t, err)
 	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{
