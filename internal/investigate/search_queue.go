@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -56,11 +57,14 @@ type searchTurn struct {
 	owner           *searchQueues
 	tenant, service string
 
-	once       sync.Once // Its steps can run concurrently.
-	queue      *searchQueue
+	// The first of its concurrent steps sets isRequested, and closes decided once err is set.
+	isRequested atomic.Bool
+	decided     chan struct{}
+	err         error
+
 	enqueuedAt time.Time
 	granted    chan struct{}
-	err        error
+	queue      *searchQueue // Set while it has the turn.
 }
 
 type searchTurnKey struct{}
@@ -76,7 +80,7 @@ func (s *searchQueues) startRequest(ctx context.Context, tenant, service string)
 			return nil, nil, queue.refuseSearch(kind)
 		}
 	}
-	turn := &searchTurn{owner: s, tenant: tenant, service: service, granted: make(chan struct{})}
+	turn := &searchTurn{owner: s, tenant: tenant, service: service, decided: make(chan struct{}), granted: make(chan struct{})}
 	return context.WithValue(ctx, searchTurnKey{}, turn), turn.release, nil
 }
 
@@ -87,9 +91,13 @@ func waitForTurn(ctx context.Context, isWide bool) error {
 	if !exists {
 		return nil
 	}
-	suspension := admission.Suspend(ctx)
-	defer suspension.Resume()
-	turn.once.Do(func() { turn.err = turn.acquire(suspension.GetContext(), searchKind{turn.tenant, isWide}) })
+	if !turn.isRequested.Swap(true) {
+		defer admission.Suspend(ctx).Resume()
+		defer close(turn.decided)
+		turn.err = turn.acquire(ctx, searchKind{turn.tenant, isWide})
+	} else if err := admission.WaitForClose(ctx, turn.decided); err != nil {
+		return err
+	}
 	return turn.err
 }
 
@@ -124,8 +132,11 @@ func (t *searchTurn) acquire(ctx context.Context, kind searchKind) error {
 }
 
 func (t *searchTurn) release() {
-	t.once.Do(func() { t.err = context.Canceled }) // A canceled step can outlast its request.
-	if t.queue != nil {
+	if !t.isRequested.Swap(true) { // A canceled step can outlast its request.
+		t.err = context.Canceled
+		close(t.decided)
+	}
+	if <-t.decided; t.queue != nil {
 		t.owner.mutex.Lock()
 		defer t.owner.mutex.Unlock()
 		t.queue.runningCount--
