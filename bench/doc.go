@@ -7,12 +7,22 @@
 //
 // Each baseline and the backfill of the live range are 16 minutes long, and compacted. The incidents start 5 minutes
 // before the end of the backfill. Half of the scoped requests name a service with an incident in its scope, and half
-// any service by a Zipf distribution. Latency runs from the start of the round to the decoded response, and CPU time
-// includes the live ingest. The evidence of ten results is replayed. Emptying the caches leaves the kernel's page
-// cache. --prepared-dir is valid for 4 hours and is hard-linked, so it must be on the file system of --work-dir. With
-// peers, the fleet has 40 services and two incidents; a peer aggregates two adjacent 5-minute windows of merged data,
-// with ingest stopped. With --log-delay, an answer for a healthy scope may wait for logs, and no_anomaly must not cover
-// the delay. A sixth of the follow-up queries are fleet-wide, and a third read a baseline; their rows are not checked.
+// any service by a Zipf distribution. Latency runs from the start of the round, on open connections, to the last byte
+// of the response. The evidence of ten results is replayed. Emptying the caches leaves the kernel's page cache.
+// --prepared-dir is valid for 4 hours and is hard-linked, so it must be on the file system of --work-dir. With peers,
+// the fleet has 40 services and two incidents; a peer aggregates two adjacent 5-minute windows of merged data, with
+// ingest stopped. With --log-delay, an answer for a healthy scope may wait for logs, and no_anomaly must not cover the
+// delay. A sixth of the follow-up queries are fleet-wide, and a third read a baseline; their rows are not checked.
+//
+// CPU time beyond ingest subtracts each node's rate in the pause before the round, so a merge or a tick in either
+// period changes it. Time in CPU slots is wall time, which exceeds CPU time on a busy machine. A node's steps are
+// placed in the round by assuming that half of the time outside its handler precedes them.
+//
+// With --wide-faults, three small incidents follow the first baseline range of the live data, and last two thirds of
+// --window. A local cluster gets them by backfill, which --onset-delay must leave time for. The requests for the first
+// right answer start at the onset, so they precede the first round. A round that is over 10 s late is skipped. A fault
+// may be named for 2 minutes after its end, and a wide one for 10 minutes and in any scope, whose traffic it can
+// change.
 //
 // # Ingest
 //
@@ -25,7 +35,8 @@
 // # Steady
 //
 // One partition of the fleet is sent in real time, to an empty cluster and to one of --baseline-executable at once, so
-// that a busy machine affects both alike. CPU time and written bytes are those of all nodes until "admin compact" returns.
+// that a busy machine affects both alike. CPU time and written bytes are those of all nodes until "admin compact"
+// returns.
 //
 // # Aggregations
 //

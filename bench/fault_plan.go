@@ -15,7 +15,7 @@ const (
 	preferredIncidentRequestRate = 5
 	minIncidentRequestRate       = 1
 	earlierIncidentCount         = 3
-	// wideFaultGap separates two wide faults, so that no answer may name the first in the round before the second.
+	// wideFaultGap separates two wide faults, so that the round before the second must be decided.
 	wideFaultGap = recoveryDelay + healthyRoundLead + 5*time.Second
 	// secondIncidentDelay is from the onset of a wide fault to that of the release of --second-incident.
 	secondIncidentDelay = 30 * time.Second

@@ -13,8 +13,10 @@ import (
 const (
 	// visibilityDelay is the age of a span that a new snapshot is sure to have: a flush of 5 s, and 2 s of freshness.
 	visibilityDelay = 7 * time.Second
-	// recoveryDelay is how long after its end a fault may still be named.
-	recoveryDelay = 2 * time.Minute
+	// recoveryDelay is how long after its end a fault may still be named. A wide one has wideRecoveryDelay, because it
+	// reaches services whose requests are too sparse to show its end soon.
+	recoveryDelay     = 2 * time.Minute
+	wideRecoveryDelay = 10 * time.Minute
 	// plainFailureCount is the expected failures in one service from which a wide fault must be found, and
 	// minWideOverlap the least time for that.
 	plainFailureCount = 30
@@ -97,8 +99,9 @@ type expectation struct {
 	required []loadgen.Cause
 	// optional causes are in scope, but too young, too sparse or over. Any verdict is then correct.
 	optional []loadgen.Cause
-	// remote causes are wide faults outside the scope, which can change the traffic that enters it.
-	remote []loadgen.Cause
+	// tolerated causes are wide faults that have ended recently, or that can change the traffic into the scope. An
+	// answer without them must be that of a healthy scope.
+	tolerated []loadgen.Cause
 }
 
 // getOverlap returns the time of fault that counts towards its minimum overlap, and whether an answer to request that
@@ -134,8 +137,10 @@ func (t groundTruth) getExpectation(request plannedRequest, now time.Time) (expe
 		}
 	}
 	for _, fault := range t.load.faults {
-		if _, canName := getOverlap(fault, request, now); canName && fault.isWide() {
-			expected.remote = append(expected.remote, fault.Causes[0])
+		_, canName := getOverlap(fault, request, now)
+		isRecent := request.Current.IsZero() && fault.start.Before(now) && !fault.hasEnded(now.Add(-wideRecoveryDelay))
+		if fault.isWide() && (canName || isRecent) {
+			expected.tolerated = append(expected.tolerated, fault.Causes[0])
 		}
 	}
 	return expected
@@ -166,7 +171,7 @@ func (t groundTruth) checkAnswer(request plannedRequest, result client.Investiga
 	missing := slices.DeleteFunc(slices.Clone(expected.required), isNamed)
 	var unexpectedCauses []string
 	for _, reported := range result.Causes {
-		if !slices.ContainsFunc(slices.Concat(expected.required, expected.optional, expected.remote),
+		if !slices.ContainsFunc(slices.Concat(expected.required, expected.optional, expected.tolerated),
 			func(cause loadgen.Cause) bool {
 				return cause.MatchesReported(reported) || (cause.Service == reported.Service && isNamed(cause))
 			}) {

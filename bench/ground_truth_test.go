@@ -67,7 +67,9 @@ func TestGroundTruthFollowsTheTimesOfTheFaults(t *testing.T) {
 		{"healthy about a healthy window", database.end, beforeOnset, healthy, true},
 		{"second incident missed", database.end, client.Window{}, newFinding(database.Causes[0]), false},
 		{"second incident found", database.end, client.Window{}, newFinding(database.Causes[0], release), true},
-		{"ended cause", zone.start, client.Window{}, newFinding(database.Causes[0]), false},
+		{"ended release", zone.start, client.Window{}, newFinding(release), false},
+		{"ended wide cause", zone.start, client.Window{}, newFinding(database.Causes[0]), true},
+		{"undecided after the end", zone.start, client.Window{}, undecided, false},
 		{"zone in any service", zone.start.Add(time.Minute), client.Window{}, newFinding(zoneCause), true},
 		{"healthy zone", zone.start.Add(time.Minute), client.Window{}, newFinding(zoneCause, otherZone), false},
 	} {
@@ -100,7 +102,7 @@ func TestIncidentsAreRequiredExactlyInTheScopesThatContainThem(t *testing.T) {
 			service := fault.Causes[0].Service
 			isRequired := slices.ContainsFunc(expected.required,
 				func(cause loadgen.Cause) bool { return cause.Service == service })
-			if isRequired != slices.Contains(scope, service) || len(expected.optional)+len(expected.remote) > 0 {
+			if isRequired != slices.Contains(scope, service) || len(expected.optional)+len(expected.tolerated) > 0 {
 				t.Errorf("service=%s has expectation=%v, and a fault in %s", name, expected, service)
 			}
 		}

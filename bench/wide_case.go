@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/epochstore/epochstore/internal/admission"
 )
 
@@ -18,6 +20,8 @@ const (
 	// maxBurstDelay is how late a burst may start after a slow predecessor. A later one is skipped.
 	maxBurstDelay = 10 * time.Second
 	probeInterval = time.Second
+	// maxRunningProbes, of each scope, bounds the load that the probes add to the rounds of a slow cluster.
+	maxRunningProbes = 2
 )
 
 // firstAnswer is the result of asking every probeInterval from the onset of a wide fault.
@@ -78,7 +82,7 @@ func (b *mainJob) measureBursts(ctx context.Context, fault *injectedFault) error
 	return b.verifyEvidence(ctx, last)
 }
 
-// probeFault asks about service, without waiting for earlier answers, until one is right or the fault ends.
+// probeFault asks about service until one is right or the fault ends.
 func (b *mainJob) probeFault(ctx context.Context, fault *injectedFault, service string) firstAnswer {
 	first := firstAnswer{Name: fmt.Sprint(fault.Scenario, ", scoped"), Delay: milliseconds(math.Inf(1))}
 	if service == "" {
@@ -87,12 +91,13 @@ func (b *mainJob) probeFault(ctx context.Context, fault *injectedFault, service 
 	ctx, cancel := context.WithDeadline(ctx, fault.end)
 	defer cancel()
 	var mutex sync.Mutex
-	var probes sync.WaitGroup
-	for dueTime := fault.start; admission.Sleep(ctx, time.Until(dueTime)) == nil; dueTime = dueTime.Add(probeInterval) {
+	var probes errgroup.Group
+	probes.SetLimit(maxRunningProbes)
+	for dueTime := fault.start; admission.Sleep(ctx, time.Until(dueTime)) == nil; {
 		// With the onset as drawnAt, checkMeasurement requires none of the causes that have begun since.
 		request := plannedRequest{kind: "probe", drawnAt: fault.start}
 		request.Service = service
-		probes.Go(func() {
+		probes.Go(func() error {
 			m := b.sendRequest(ctx, b.investigator, request, fault.start)
 			b.checkMeasurement(&m)
 			mutex.Lock()
@@ -104,8 +109,10 @@ func (b *mainJob) probeFault(ctx context.Context, fault *injectedFault, service 
 			} else if m.outcome == outcomeWrong && len(m.result.Causes) > 0 {
 				first.FalseCauseCount++
 			}
+			return nil
 		})
+		dueTime = time.Now().Add(probeInterval)
 	}
-	probes.Wait()
+	_ = probes.Wait() // No probe returns an error.
 	return first
 }
