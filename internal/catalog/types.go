@@ -62,7 +62,7 @@ func (d DiskUsage) IsFull() bool {
 type Shard struct {
 	ID             model.ShardID
 	InitialMembers []model.Peer // The membership with which the Raft group is created.
-	// The membership toward which the leader reconfigures. The first is the preferred leader.
+	// The membership toward which the leader reconfigures. The first campaigns first in a new group.
 	DesiredNodes []model.NodeID
 	Voters       []model.NodeID // As last reported by the leader.
 	Leader       model.NodeID   // As last reported; a hint.

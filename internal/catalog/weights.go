@@ -7,19 +7,14 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// Weights is what the placement of shards knows about their loads and the nodes' capacities. It is in the catalog so that
-// a new leader of that moves nothing. It is immutable, and its zero value makes all shards and all nodes equal.
+// Weights has the capacities of the nodes, by which replicas and leaderships are placed. It is immutable, and its zero value
+// makes all nodes equal.
 type Weights struct {
-	ShardLoads map[model.ShardID]float64 `cbor:",omitempty"` // Relative to the median.
-	CoreCounts map[model.NodeID]int      `cbor:",omitempty"`
-	CoreSpeeds map[model.NodeID]float64  `cbor:",omitempty"` // Relative to the median.
+	CoreCounts map[model.NodeID]int `cbor:",omitempty"`
+	// ShardLoads and CoreSpeeds are in the commands and checkpoints of 0.5.0 and 0.6.0. They have no effect.
+	ShardLoads map[model.ShardID]float64 `cbor:",omitempty"`
+	CoreSpeeds map[model.NodeID]float64  `cbor:",omitempty"`
 }
-
-// GetShardLoad returns the load of a shard, or 1 if that is unknown.
-func (w Weights) GetShardLoad(id model.ShardID) float64 { return cmp.Or(w.ShardLoads[id], 1) }
-
-// GetCoreSpeed returns the speed of a node's cores, or 1 if that is unknown.
-func (w Weights) GetCoreSpeed(id model.NodeID) float64 { return cmp.Or(w.CoreSpeeds[id], 1) }
 
 // GetCoreCount returns the cores of a node or, if that has not reported them, the fewest of any.
 func (w Weights) GetCoreCount(id model.NodeID) (count int) {

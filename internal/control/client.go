@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -53,10 +54,10 @@ type Options struct {
 	ReportLatencies func() outlier.Report
 	// Admission provides the load of this node, and receives those of all. Without it, every node counts as idle.
 	Admission *admission.Controller
-	// IsCatchingUp delays the leaderships that this node gets for balance. Optional.
+	// IsCatchingUp keeps other nodes from handing leaderships to this one. Optional.
 	IsCatchingUp func() bool
-	// TakeShardBytes returns placement.LoadReport.ShardBytes. Optional.
-	TakeShardBytes func() map[model.ShardID]int64
+	// FlushShard flushes a shard that this node leads, so that a successor has little to decode. Optional.
+	FlushShard func(context.Context, model.ShardID) error
 	// CheckFailure returns why this node's replicas and copies must not count, or nil. Optional.
 	CheckFailure func() error
 	// IsDuplicate is the last value of SaveDuplicate. A duplicate takes its name from no member.
@@ -76,6 +77,7 @@ type Options struct {
 	ReplacementDelay time.Duration // Silence after which a node's replicas and copies are replaced. Default 30 s.
 	MaxShardVoters   int           // Applies while this node leads the catalog. Default catalog.MaxVoterCount.
 	Logger           *slog.Logger
+	Registerer       prometheus.Registerer // Optional.
 }
 
 // Client composes a node's part in the control plane. It is safe for concurrent use.
@@ -155,9 +157,11 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 		if c.completeRegistration(ctx, index); c.IsRegistered() { // The state is then no older than this process.
 			host.SetFirstNewGroup(GetShardGroup(model.ShardID(len(c.state.ListShards()))))
 		}
-		reconciler := reconciler{
-			client: c.membership, host: host, links: &c.links, transfers: map[model.ShardID]*pendingTransfer{}, startedAt: time.Now(),
-		}
+		tasks.Go(func() error {
+			newLeadershipBalancer(c.membership, host, &c.links).run(ctx)
+			return nil
+		})
+		reconciler := reconciler{client: c.membership, host: host}
 		runPeriodically(ctx, heartbeatInterval, reconciler.reconcile)
 		return nil
 	})

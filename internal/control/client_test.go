@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/placement"
 	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
@@ -195,25 +194,18 @@ func TestLeaderHandsOverWhileItsDiskIsFull(t *testing.T) {
 	nodes := startCatalog(t)
 	state := nodes[0].State()
 	waitUntil(t, "the placement of the shard", func() bool { return len(state.ListShards()) > 0 })
-	preferredNode := nodes[state.GetShard(0).DesiredNodes[0]-1]
+	firstLeader := nodes[state.GetShard(0).DesiredNodes[0]-1]
 	isLeader := func(node *testNode) bool {
 		group := node.host.GetGroup(GetShardGroup(0))
 		return group != nil && group.Status().IsLeader
 	}
-	waitUntil(t, "the preferred leader", func() bool { return isLeader(preferredNode) })
+	waitUntil(t, "the first leader", func() bool { return isLeader(firstLeader) })
 
-	preferredNode.isDiskFull.Store(true)
+	firstLeader.isDiskFull.Store(true)
 	waitUntil(t, "another leader", func() bool {
 		return slices.ContainsFunc(nodes, func(node *testNode) bool {
-			return node != preferredNode && isLeader(node)
+			return node != firstLeader && isLeader(node)
 		}) &&
-			state.GetNode(preferredNode.Self().ID).Disk.IsFull()
+			state.GetNode(firstLeader.Self().ID).Disk.IsFull()
 	})
-	isCandidate := func(id model.NodeID) bool { return canLead(state.GetNode(id)) }
-	if successor := placement.ChooseLeaders(state.ListShards(), isCandidate)[0]; successor == preferredNode.Self().ID {
-		t.Errorf("the new leader hands over to node=%s, whose disk is full", successor)
-	}
-
-	preferredNode.isDiskFull.Store(false)
-	waitUntil(t, "the return of the preferred leader", func() bool { return isLeader(preferredNode) })
 }

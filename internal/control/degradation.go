@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,9 @@ import (
 
 // maxLinkReportAge keeps a node that has just stopped, and is not yet down, from counting as the end of a cut link.
 const maxLinkReportAge = 1500 * time.Millisecond
+
+// minCatalogTerm limits the handovers of a catalog's leader that is behind. Each one delays a seal.
+const minCatalogTerm = 30 * time.Second
 
 var errCutOff = errors.New("the node cannot reach the catalog's leader, although other nodes can")
 
@@ -56,19 +60,32 @@ func (l *leader) listMembers() (members []*outlier.Member) {
 	return members
 }
 
-// yieldIfDegraded hands the catalog over to a voter that is not degraded.
-func (l *leader) yieldIfDegraded() {
-	state := l.replica.state
-	if self := state.GetNode(l.replica.client.Self().ID); self == nil || !self.IsDegraded() {
+// yieldIfSlow hands the catalog over if this node is degraded, or has been behind for minBehindTime while another voter has
+// room. Every pin waits for the catalog's leader.
+func (l *leader) yieldIfSlow() {
+	state, client := l.replica.state, l.replica.client
+	if !client.options.Admission.GetLoad().IsBehind() {
+		l.caughtUpAt = time.Now()
+	}
+	self := state.GetNode(client.Self().ID)
+	isBehind := time.Since(l.caughtUpAt) >= minBehindTime && time.Since(l.electedAt) >= minCatalogTerm
+	if self == nil || !self.IsDegraded() && !isBehind {
 		return
 	}
 	status := l.replica.group.Status()
-	for _, voter := range status.Voters {
-		if canLead(state.GetNode(voter.ID)) && slices.Contains(status.CaughtUp, voter.ID) {
-			l.replica.group.TransferLeadership(voter.ID)
-			return
-		}
+	successors := slices.DeleteFunc(listPeerIDs(status.Voters), func(id model.NodeID) bool {
+		return id == self.ID || !canLead(state.GetNode(id)) || !slices.Contains(status.CaughtUp, id) ||
+			!self.IsDegraded() && !l.getHeartbeat(id).load.HasRoom()
+	})
+	if len(successors) == 0 {
+		return
 	}
+	successor := slices.MinFunc(successors, func(left, right model.NodeID) int {
+		return cmp.Compare(l.getHeartbeat(left).load.Busy, l.getHeartbeat(right).load.Busy)
+	})
+	client.options.Logger.Info("handing over the catalog's leadership", "successor_id", successor,
+		"is_degraded", self.IsDegraded(), "is_behind", isBehind)
+	l.replica.group.TransferLeadership(successor)
 }
 
 // abortDegradedCalls makes the reads, copies and merges that wait for a newly degraded node fail over.

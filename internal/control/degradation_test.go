@@ -86,6 +86,7 @@ func selectNodeRoles(t *testing.T, nodes []*testNode) (shardLeader, catalogLeade
 	shardLeader, catalogLeader, follower = nodes[index], nodes[(index+1)%3], nodes[(index+2)%3]
 	waitUntil(t, "separate leaders", func() bool {
 		waitForGroupLeader(t, nodes, CatalogGroup).host.GetGroup(CatalogGroup).TransferLeadership(catalogLeader.Self().ID)
+		waitForGroupLeader(t, nodes, GetShardGroup(0)).host.GetGroup(GetShardGroup(0)).TransferLeadership(shardLeader.Self().ID)
 		return catalogLeader.leadsGroup(CatalogGroup) && shardLeader.leadsGroup(GetShardGroup(0))
 	})
 	return shardLeader, catalogLeader, follower
@@ -101,7 +102,7 @@ func TestShardLeaderWithoutLinkToTheCatalogLeaderHandsOver(t *testing.T) {
 	})
 	shardLeader.network.Heal()
 	waitUntil(t, "the return", func() bool {
-		return shardLeader.leadsGroup(GetShardGroup(0)) && shardLeader.CheckDegradation() == nil
+		return shardLeader.HasReadLease() && shardLeader.CheckDegradation() == nil
 	})
 }
 
@@ -148,6 +149,7 @@ func TestShardLeaderWithCutLinksHandsOverThroughASlowNode(t *testing.T) {
 	slowNodeID.Store(uint64(slowVoter.Self().ID))
 	waitUntil(t, "separate leaders and the degradation", func() bool {
 		waitForGroupLeader(t, nodes, CatalogGroup).host.GetGroup(CatalogGroup).TransferLeadership(others[0].Self().ID)
+		waitForGroupLeader(t, nodes, GetShardGroup(0)).host.GetGroup(GetShardGroup(0)).TransferLeadership(shardLeader.Self().ID)
 		return others[0].leadsGroup(CatalogGroup) && shardLeader.leadsGroup(GetShardGroup(0)) &&
 			shardLeader.State().GetNode(slowVoter.Self().ID).IsDegraded()
 	})

@@ -23,11 +23,12 @@ const (
 
 // leader seals epochs and places replicas during one leadership term. Its state is rebuilt from heartbeats.
 type leader struct {
-	replica   *replica
-	stop      context.CancelFunc
-	term      uint64
-	electedAt time.Time
-	sealedAt  time.Time
+	replica    *replica
+	stop       context.CancelFunc
+	term       uint64
+	electedAt  time.Time
+	sealedAt   time.Time
+	caughtUpAt time.Time // When this node was last not behind. Only yieldIfSlow uses it.
 	// catalogMembers is the membership toward which the catalog's own group is being reconfigured.
 	catalogMembers    []model.NodeID
 	catalogVoterCount atomic.Int64 // The length that catalogMembers should have.
@@ -45,8 +46,7 @@ type leader struct {
 	mutex          sync.Mutex
 	heartbeats     map[model.NodeID]receivedHeartbeat
 	reports        map[model.ShardID]ShardReport // Received since the last seal.
-	loads          placement.LoadMeter
-	encodedLoads   []byte // See encodeLoadsLocked.
+	encodedLoads   []byte                        // See encodeLoadsLocked.
 	loadsEncodedAt time.Time
 	fenced         fencedReports
 	refusals       refusalSet // Received since the last seal.
@@ -68,6 +68,7 @@ type receivedHeartbeat struct {
 	latencies    outlier.Report
 	load         admission.Load
 	isCatchingUp bool
+	coreCount    int
 	unreachable  []model.NodeID
 	retention    *catalog.RetentionPolicy
 	soundAt      time.Time // When the node last had no failure, or this leader first heard of one.
@@ -76,8 +77,9 @@ type receivedHeartbeat struct {
 func newLeader(replica *replica, stop context.CancelFunc) *leader {
 	now := time.Now()
 	return &leader{
-		replica: replica, stop: stop, electedAt: now, sealedAt: now, barrierSlot: semaphore.NewWeighted(1),
-		heartbeats: map[model.NodeID]receivedHeartbeat{}, reports: map[model.ShardID]ShardReport{},
+		replica: replica, stop: stop, electedAt: now, sealedAt: now, caughtUpAt: now,
+		barrierSlot: semaphore.NewWeighted(1),
+		heartbeats:  map[model.NodeID]receivedHeartbeat{}, reports: map[model.ShardID]ShardReport{},
 		isSealedAsDown: map[model.NodeID]bool{}, retirementSlot: semaphore.NewWeighted(1),
 	}
 }
@@ -88,7 +90,7 @@ func (l *leader) run(ctx context.Context) {
 	comparisons.Go(func() { // They must not wait for the seals of a leader that is slow itself.
 		runPeriodically(ctx, sealInterval, func() {
 			l.updateDegradations(ctx)
-			l.yieldIfDegraded()
+			l.yieldIfSlow()
 		})
 	})
 	runPeriodically(ctx, sealInterval, func() {
@@ -150,12 +152,11 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	received.catalogIndex, received.failure = message.CatalogIndex, message.Failure
 	received.soundAt, received.retention, received.isCatchingUp = received.receivedAt, message.Retention, message.IsCatchingUp
 	received.latencies, received.unreachable, received.load = message.Latencies, message.Unreachable, message.Load
+	received.coreCount = message.CoreCount
 	if message.Failure != "" && previous.failure != "" {
 		received.soundAt = previous.soundAt
 	}
 	l.heartbeats[message.Node] = received
-	l.loads.AddReport(message.Node,
-		placement.LoadReport{CoreCount: message.CoreCount, WriteLoad: message.Load.Write, ShardBytes: message.ShardBytes})
 	l.refusals.addKeys(time.Now(), message.Refusals...)
 	for _, report := range message.Shards {
 		if previous := l.reports[report.Shard]; report.AppliedIndex >= previous.AppliedIndex {

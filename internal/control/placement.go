@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -80,21 +81,24 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 // updateWeights commits any change of the catalog's weights, and returns them.
 func (l *leader) updateWeights(ctx context.Context, nodes []*catalog.Node) catalog.Weights {
 	state := l.replica.state
-	l.mutex.Lock()
-	weights := l.loads.UpdateWeights(state.GetWeights(), nodes, state.GetShardCount(), time.Now())
-	l.mutex.Unlock()
+	weights := catalog.Weights{CoreCounts: map[model.NodeID]int{}}
+	for _, node := range nodes {
+		if count := cmp.Or(l.getHeartbeat(node.ID).coreCount, state.GetWeights().CoreCounts[node.ID]); count != 0 {
+			weights.CoreCounts[node.ID] = count
+		}
+	}
 	if state.GetClusterVersion() >= model.Version050 && !weights.Equal(state.GetWeights()) {
 		l.propose(ctx, catalog.Command{SetWeights: &weights})
 	}
 	return state.GetWeights()
 }
 
-// computeMeanLoad returns the mean load of the nodes that can lead shards.
+// computeMeanLoad returns the mean admission.Load.Busy of the nodes that can lead shards.
 func (l *leader) computeMeanLoad(nodes []*catalog.Node) float64 {
 	totalLoad, count := 0.0, 0
 	for _, node := range nodes {
 		if node.IsEligible(catalog.RoleHot) && canLead(node) {
-			totalLoad, count = totalLoad+l.getHeartbeat(node.ID).load.GetTotal(), count+1
+			totalLoad, count = totalLoad+l.getHeartbeat(node.ID).load.Busy, count+1
 		}
 	}
 	return totalLoad / float64(max(count, 1))

@@ -75,7 +75,6 @@ type heartbeat struct {
 	Load         admission.Load           `cbor:",omitzero"`
 	CoreCount    int                      `cbor:",omitempty"`
 	IsCatchingUp bool                     `cbor:",omitempty"`
-	ShardBytes   map[model.ShardID]int64  `cbor:",omitempty"` // See placement.LoadReport.
 	// See outlier.Member.
 	Latencies   outlier.Report `cbor:",omitempty"`
 	Unreachable []model.NodeID `cbor:",omitempty"`

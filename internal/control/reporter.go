@@ -41,9 +41,6 @@ func (c *reporter) buildHeartbeat(host *consensus.Host, now time.Time, reportTim
 	if c.options.IsCatchingUp != nil && c.state.GetClusterVersion() >= model.Version050 {
 		message.IsCatchingUp = c.options.IsCatchingUp()
 	}
-	if c.options.TakeShardBytes != nil {
-		message.ShardBytes = c.options.TakeShardBytes()
-	}
 	if c.options.CheckFailure != nil {
 		if err := c.options.CheckFailure(); err != nil {
 			message.Failure = err.Error()

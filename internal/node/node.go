@@ -224,7 +224,7 @@ func (n *node) createControl() error {
 		EncodeShardSnapshot: func(shard model.ShardID, index uint64) []byte {
 			return n.shards.EncodeRecoverySnapshot(shard, index)
 		},
-		TakeShardBytes:  func() map[model.ShardID]int64 { return n.shards.TakeDecodedBytes() },
+		FlushShard:      func(ctx context.Context, id model.ShardID) error { return n.shards.FlushShard(ctx, id) },
 		ReportDisk:      func() catalog.DiskUsage { return n.store.GetDiskUsage() },
 		ReportLatencies: n.latencies.GetReport,
 		IsCatchingUp:    func() bool { return n.rollups.IsCatchingUp() },
@@ -237,7 +237,7 @@ func (n *node) createControl() error {
 		Retention:  buildRetentionPolicy(configuration),
 		GetMaxPins: func(tenant string) int { return configuration.GetTenant(tenant).MaxSnapshots },
 		Lease:      configuration.Snapshots.Lease, ReplacementDelay: configuration.Cluster.ReplacementDelay,
-		MaxShardVoters: configuration.Cluster.ShardVoters, Logger: n.options.Logger,
+		MaxShardVoters: configuration.Cluster.ShardVoters, Logger: n.options.Logger, Registerer: n.registry,
 	})
 	return nil
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,179 +9,220 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// electLeaders gives each group its first member that is up, and returns the number of groups of each node that is up.
-func (s *simulation) electLeaders() map[model.NodeID]int {
-	counts := map[model.NodeID]int{}
-	for _, node := range s.nodes {
-		if node.Up {
-			counts[node.ID] = 0
-		}
+const (
+	// The shares of a healthy node's processors that one leadership takes, and that its other foreground work takes.
+	leadershipCost, followerCost = 0.08, 0.25
+	stepDuration                 = 3 * time.Second
+)
+
+// leaderSimulation is a fluid model of nodes that lead shards. A node accumulates lag while its work exceeds its speed.
+type leaderSimulation struct {
+	shards        []*catalog.Shard
+	candidates    []Candidate
+	speeds        map[model.NodeID]float64 // Default 1.
+	lagSeconds    map[model.ShardID]float64
+	behindAt      map[model.NodeID]time.Duration
+	elapsedTime   time.Duration
+	maxLagSeconds float64
+	isFixed       bool // No leadership moves.
+}
+
+func newLeaderSimulation(t rapid.TB, nodeCount int) *leaderSimulation {
+	placed := simulation{nodes: newNodes(nodeCount, 3), groups: make([][]model.NodeID, 4*nodeCount), maxVoterCount: 5}
+	placed.converge(t)
+	s := &leaderSimulation{
+		speeds: map[model.NodeID]float64{}, lagSeconds: map[model.ShardID]float64{},
+		behindAt: map[model.NodeID]time.Duration{},
 	}
-	s.leaders = nil
-	for _, members := range s.groups {
-		leader := members[slices.IndexFunc(members, func(id model.NodeID) bool { return s.nodes[id-1].Up })]
-		s.leaders = append(s.leaders, leader)
-		counts[leader]++
+	for index, members := range placed.groups {
+		s.shards = append(s.shards, &catalog.Shard{ID: model.ShardID(index), Voters: members, Leader: members[0]})
+	}
+	for _, node := range placed.nodes {
+		s.candidates = append(s.candidates, Candidate{ID: node.ID, CoreCount: 4})
+	}
+	return s
+}
+
+func (s *leaderSimulation) countLeaderships() map[model.NodeID]int {
+	counts := map[model.NodeID]int{}
+	for _, candidate := range s.candidates {
+		counts[candidate.ID] = 0
+	}
+	for _, shard := range s.shards {
+		counts[shard.Leader]++
 	}
 	return counts
 }
 
-func (s *simulation) setFirstZone(isUp, isLost bool) {
-	for index := 0; index < len(s.nodes); index += 3 {
-		s.nodes[index].Up, s.nodes[index].Lost = isUp, isLost
+func (s *leaderSimulation) updateLoad(node *Candidate, leaderCount int) {
+	speed := float64(node.CoreCount) / 4
+	if factor, exists := s.speeds[node.ID]; exists {
+		speed *= factor
+	}
+	rateRatio, hasLag := max(speed-followerCost, 0)/(leadershipCost*float64(leaderCount)), false
+	for _, shard := range s.shards {
+		if shard.Leader == node.ID {
+			s.lagSeconds[shard.ID] = max(s.lagSeconds[shard.ID]+(1-rateRatio)*stepDuration.Seconds(), 0)
+			s.maxLagSeconds, hasLag = max(s.maxLagSeconds, s.lagSeconds[shard.ID]), hasLag || s.lagSeconds[shard.ID] > 0
+		}
+	}
+	busy := min((followerCost+leadershipCost*float64(leaderCount))/speed, 1)
+	if node.Load.Cause = admission.NotBehind; hasLag || busy == 1 {
+		node.Load.Cause, s.behindAt[node.ID], busy = admission.IngestDelay, s.elapsedTime, 1
+	}
+	node.Load.Busy += (busy - node.Load.Busy) * 0.3
+	node.Load.WasBehind = s.behindAt[node.ID] > 0 && s.elapsedTime-s.behindAt[node.ID] < 20*time.Second
+	node.SettledTime += stepDuration
+}
+
+// run returns the number of transfers.
+func (s *leaderSimulation) run(duration time.Duration) (transferCount int) {
+	for range duration / stepDuration {
+		s.elapsedTime += stepDuration
+		counts := s.countLeaderships()
+		var transfers []Transfer
+		if !s.isFixed { // They follow the loads of the previous step.
+			transfers = PlanTransfers(s.shards, s.candidates, func(*catalog.Shard, model.NodeID) bool { return true })
+		}
+		for index := range s.candidates {
+			s.updateLoad(&s.candidates[index], counts[s.candidates[index].ID])
+		}
+		for _, transfer := range transfers {
+			s.shards[slices.IndexFunc(s.shards, func(shard *catalog.Shard) bool {
+				return shard.Leader == transfer.Source && slices.Contains(shard.Voters, transfer.Target)
+			})].Leader = transfer.Target
+			s.candidates[slices.IndexFunc(s.candidates, func(c Candidate) bool { return c.ID == transfer.Target })].SettledTime = 0
+		}
+		transferCount += len(transfers)
+	}
+	return transferCount
+}
+
+// electAmong gives each shard whose leader fails isRunning a random voter that passes it, if there is one.
+func (s *leaderSimulation) electAmong(random *rand.Rand, isRunning func(model.NodeID) bool) {
+	for _, shard := range s.shards {
+		voters := slices.DeleteFunc(slices.Clone(shard.Voters), func(id model.NodeID) bool { return !isRunning(id) })
+		if !isRunning(shard.Leader) && len(voters) > 0 {
+			shard.Leader = voters[random.IntN(len(voters))]
+		}
+	}
+}
+
+func (s *leaderSimulation) expectCounts(t *testing.T, phase string, minCount, maxCount int) {
+	t.Helper()
+	if counts := slices.Sorted(maps.Values(s.countLeaderships())); counts[0] < minCount || counts[len(counts)-1] > maxCount {
+		t.Errorf("%s: leader_counts=%v, expected %d to %d", phase, counts, minCount, maxCount)
 	}
 }
 
 func TestLeadersAreBalancedThroughoutAZoneOutage(t *testing.T) {
-	s := &simulation{nodes: newNodes(24, 3), groups: make([][]model.NodeID, 96), maxVoterCount: 5}
-	s.converge(t)
-	s.setFirstZone(false, false)
-	s.electLeaders()
-	s.converge(t)
-	if counts := s.electLeaders(); computeSpread(counts) > 1 {
-		t.Errorf("before the replacement, leader_counts=%v", counts)
-	}
-	s.setFirstZone(false, true)
-	if changes := s.converge(t); changes.electionCount > 0 {
-		t.Errorf("the replacement has changes=%+v, expected no election", changes)
-	}
-	s.setFirstZone(true, false)
-	s.groups = PlaceGroups(s.nodes, s.groups, Options{Role: catalog.RoleHot, VoterCount: 5, MoveLimit: 2})
-	if counts := s.electLeaders(); computeSpread(counts) > 2 {
-		t.Errorf("at the zone's return, leader_counts=%v", counts)
-	}
-}
-
-// loadSimulation has nodes whose write load grows faster than their work, as that of a nearly saturated machine does.
-type loadSimulation struct {
-	simulation
-	meter      LoadMeter
-	random     *rand.Rand
-	shardRates []float64 // In bytes per second.
-	coreCounts []int
-	coreSpeeds []float64
-}
-
-const testShardRate, testCoreRate = 10e6, 40e6
-
-func newLoadSimulation(t *testing.T, nodeCount int) *loadSimulation {
-	s := &loadSimulation{
-		simulation: simulation{
-			nodes: newNodes(nodeCount, 3), groups: make([][]model.NodeID, 4*nodeCount), maxVoterCount: 5, now: time.Unix(1, 0),
-		},
-		random: rand.New(rand.NewPCG(1, 2)), shardRates: slices.Repeat([]float64{testShardRate}, 4*nodeCount),
-		coreCounts: slices.Repeat([]int{4}, nodeCount), coreSpeeds: slices.Repeat([]float64{1}, nodeCount),
-	}
-	s.converge(t)
-	return s
-}
-
-// runWindows returns the elections in count windows, in each of which every rate and load is wrong by up to 15%.
-func (s *loadSimulation) runWindows(t *testing.T, count int) (electionCount int) {
-	drawError := func() float64 { return 0.85 + 0.3*s.random.Float64() }
-	for range count {
-		for index, node := range s.nodes {
-			report := LoadReport{CoreCount: s.coreCounts[index], ShardBytes: map[model.ShardID]int64{}}
-			for shard, members := range s.groups {
-				if members[0] == node.ID {
-					rate := s.shardRates[shard] * drawError()
-					report.ShardBytes[model.ShardID(shard)] = int64(rate * loadWindow.Seconds())
-					report.WriteLoad += rate / s.getCapacity(index)
-				}
-			}
-			report.WriteLoad *= (1 + report.WriteLoad) * drawError()
-			s.meter.AddReport(node.ID, report)
-		}
-		s.now = s.now.Add(loadWindow)
-		s.weights = s.meter.UpdateWeights(s.weights, s.nodes, len(s.groups), s.now)
-		electionCount += s.converge(t).electionCount
-	}
-	return electionCount
-}
-
-func (s *loadSimulation) getCapacity(index int) float64 {
-	return testCoreRate * float64(s.coreCounts[index]) * s.coreSpeeds[index]
-}
-
-// computeEfficiency returns the share of the cluster's capacity that is in use when its busiest node saturates.
-func (s *loadSimulation) computeEfficiency() float64 {
-	utilizations, totalRate, totalCapacity := make([]float64, len(s.nodes)), 0.0, 0.0
-	for shard, members := range s.groups {
-		utilizations[members[0]-1] += s.shardRates[shard] / s.getCapacity(int(members[0]-1))
-		totalRate += s.shardRates[shard]
-	}
-	for index := range s.nodes {
-		totalCapacity += s.getCapacity(index)
-	}
-	return totalRate / totalCapacity / slices.Max(utilizations)
-}
-
-func TestLeadersFollowLoadAndCapacityWithoutOscillation(t *testing.T) {
-	for name, change := range map[string]func(s *loadSimulation, index int){
-		"slow nodes":  func(s *loadSimulation, index int) { s.coreSpeeds[index] = 0.5 },
-		"small nodes": func(s *loadSimulation, index int) { s.coreCounts[index] = 2 },
-		"large nodes": func(s *loadSimulation, index int) { s.coreCounts[index] = 16 },
-		"busy shards": func(s *loadSimulation, index int) { s.shardRates[index] *= 4 },
-	} {
+	for name, speed := range map[string]float64{"with room": 1.2, "saturated": 0.7} {
 		t.Run(name, func(t *testing.T) {
-			s := newLoadSimulation(t, 24)
-			for index := range 6 {
-				change(s, index)
+			s := newLeaderSimulation(t, 24)
+			var lostNodes []Candidate
+			isRunning := func(id model.NodeID) bool { return id%3 != 1 }
+			s.candidates = slices.DeleteFunc(s.candidates, func(node Candidate) bool {
+				if s.speeds[node.ID] = speed; !isRunning(node.ID) {
+					node.IsRepairing = true
+					lostNodes = append(lostNodes, node)
+				}
+				return !isRunning(node.ID)
+			})
+			s.electAmong(rand.New(rand.NewPCG(1, 2)), isRunning)
+			s.run(time.Minute)
+			s.expectCounts(t, "without the zone", 5, 7)
+			s.candidates = append(s.candidates, lostNodes...)
+			if transferCount := s.run(time.Minute); transferCount > 0 {
+				t.Errorf("transfer_count=%d while the zone repairs, expected 0", transferCount)
 			}
-			equalCountEfficiency, initialCount, laterCount := s.computeEfficiency(), s.runWindows(t, 10), s.runWindows(t, 120)
-			t.Logf("efficiency=%.2f, and %.2f with equal counts; election_count=%d, and %d in the next hour",
-				s.computeEfficiency(), equalCountEfficiency, initialCount, laterCount)
-			if s.checkZones(t, 2); s.computeEfficiency() < 0.75 || laterCount > 10 {
-				t.Error("expected an efficiency of at least 0.75, and at most 10 later elections")
+			for index := range s.candidates {
+				s.candidates[index].IsRepairing, s.speeds[s.candidates[index].ID] = false, 1
 			}
+			if transferCount := s.run(5 * time.Minute); transferCount > 40 {
+				t.Errorf("transfer_count=%d after the return, expected about the 32 that the zone had", transferCount)
+			}
+			s.expectCounts(t, "after the return", 3, 5)
 		})
 	}
 }
 
-func TestOnlyALastingSlowdownMovesLeaders(t *testing.T) {
-	s := newLoadSimulation(t, 6)
+func TestFirstNodesAfterARestartKeepNoExcess(t *testing.T) {
+	s := newLeaderSimulation(t, 24)
+	s.electAmong(rand.New(rand.NewPCG(1, 2)), func(id model.NodeID) bool { return id <= 9 })
+	for index := range s.candidates {
+		s.candidates[index].IsRepairing, s.speeds[s.candidates[index].ID] = true, 0.2
+	}
+	s.run(30 * time.Second)
+	s.expectCounts(t, "while all are behind", 1, 7)
+}
+
+func TestSlowNodeShedsOnlyWhatItCannotSustain(t *testing.T) {
+	s := newLeaderSimulation(t, 6)
 	for _, phase := range []struct {
-		name                       string
-		speed                      float64
-		windowCount, expectedCount int
+		speed                                float64
+		duration                             time.Duration
+		minCount, maxCount, maxTransferCount int
 	}{
-		{"equal nodes", 1, 20, 4}, {"a short slowdown without saturation", 0.6, 3, 4}, {"its end", 1, 3, 4},
-		{"a fast node", 3, 10, 4}, {"a lasting slowdown", 0.3, 4, 1}, {"a short recovery", 1, 10, 1},
-		{"a lasting recovery", 1, 11, 4},
+		{1, time.Hour, 4, 4, 0}, {0.6, time.Hour, 4, 4, 0}, {0.45, 15 * time.Second, 1, 2, 3}, {0.45, time.Hour, 1, 2, 0},
+		{0.1, time.Hour, 0, 0, 2}, {1, 2 * time.Minute, 4, 4, 4},
 	} {
-		s.coreSpeeds[0] = phase.speed
-		maxElectionCount := 0
-		if difference := s.electLeaders()[1] - phase.expectedCount; difference != 0 {
-			maxElectionCount = max(difference, -difference) + 1
-		}
-		electionCount := s.runWindows(t, phase.windowCount)
-		if counts := s.electLeaders(); counts[1] != phase.expectedCount || electionCount > maxElectionCount {
-			t.Errorf("%+v: leader_counts=%v after election_count=%d, expected at most %d", phase, counts, electionCount, maxElectionCount)
+		s.speeds[1] = phase.speed
+		transferCount := s.run(phase.duration)
+		if count := s.countLeaderships()[1]; count < phase.minCount || count > phase.maxCount ||
+			transferCount > phase.maxTransferCount {
+			t.Errorf("phase=%+v: leader_count=%d after transfer_count=%d", phase, count, transferCount)
 		}
 	}
 }
 
-func TestPlacementConvergesForAnyWeights(t *testing.T) {
+// The episodes are as on 72 virtual machines: 68 in 10 minutes, with a median of 20 s and a tail of minutes.
+func TestLagStaysShortWhileHostsWithholdProcessors(t *testing.T) {
+	maxLagSeconds, transferCounts := map[bool]float64{}, map[bool]int{}
+	for _, isFixed := range []bool{true, false} {
+		s, random, endTimes := newLeaderSimulation(t, 72), rand.New(rand.NewPCG(3, 4)), map[model.NodeID]time.Duration{}
+		s.isFixed = isFixed
+		for range 10 * time.Minute / (3 * stepDuration) {
+			id := model.NodeID(1 + random.IntN(29))
+			s.speeds[id] = 0.35 + 0.35*random.Float64()
+			endTimes[id] = s.elapsedTime + time.Duration(random.ExpFloat64()*random.ExpFloat64()*float64(50*time.Second))
+			transferCounts[isFixed] += s.run(3 * stepDuration)
+			maps.DeleteFunc(s.speeds, func(id model.NodeID, _ float64) bool { return endTimes[id] < s.elapsedTime })
+		}
+		maxLagSeconds[isFixed] = s.maxLagSeconds
+	}
+	t.Logf("max_lag_seconds=%.0f after transfer_count=%d, and %.0f with fixed leaders",
+		maxLagSeconds[false], transferCounts[false], maxLagSeconds[true])
+	if maxLagSeconds[false] > 15 || maxLagSeconds[true] < 45 {
+		t.Error("expected at most 15 s, and at least 45 s with fixed leaders")
+	}
+}
+
+func TestTransfersEndForAnyCoreCounts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s := simulation{
-			nodes:  newNodes(rapid.IntRange(3, 12).Draw(t, "node_count"), 3),
-			groups: make([][]model.NodeID, rapid.IntRange(1, 40).Draw(t, "shard_count")), maxVoterCount: 5,
+		s := newLeaderSimulation(t, rapid.IntRange(3, 12).Draw(t, "node_count"))
+		for index := range s.candidates {
+			s.candidates[index].CoreCount = rapid.IntRange(1, 64).Draw(t, "core_count")
 		}
-		s.converge(t)
-		s.weights = catalog.Weights{
-			ShardLoads: map[model.ShardID]float64{}, CoreCounts: map[model.NodeID]int{}, CoreSpeeds: map[model.NodeID]float64{},
+		s.run(10 * time.Minute)
+		if transferCount := s.run(10 * time.Minute); transferCount > 0 {
+			t.Fatalf("transfer_count=%d after 10 minutes, with leader_counts=%v", transferCount, s.countLeaderships())
 		}
-		for _, node := range s.nodes {
-			s.weights.CoreCounts[node.ID] = rapid.IntRange(1, 64).Draw(t, "core_count")
-			s.weights.CoreSpeeds[node.ID] = rapid.Float64Range(minCoreSpeed, 1).Draw(t, "speed")
-		}
-		for index := range s.groups {
-			s.weights.ShardLoads[model.ShardID(index)] = rapid.Float64Range(0.01, 20).Draw(t, "load")
-		}
-		s.converge(t)
 	})
+}
+
+func TestSuccessorsOfANodeThatMustNotLeadAreSpread(t *testing.T) {
+	s := newLeaderSimulation(t, 6)
+	s.candidates[1].IsRepairing = true
+	isVoter := func(shard *catalog.Shard, id model.NodeID) bool { return slices.Contains(shard.Voters, id) }
+	for shard, successor := range ChooseSuccessors(1, s.shards, s.candidates[1:], isVoter) {
+		s.shards[shard].Leader = successor
+	}
+	if counts := s.countLeaderships(); counts[1] != 0 || counts[2] != 4 || slices.Max(slices.Collect(maps.Values(counts))) > 6 {
+		t.Errorf("leader_counts=%v, expected 0 on node 1, 4 on the repairing node 2, and at most 6", counts)
+	}
 }

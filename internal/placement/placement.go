@@ -1,4 +1,4 @@
-// Package placement chooses the nodes of Raft groups. It performs no I/O and reads no clock.
+// Package placement chooses the nodes and the leaders of Raft groups. It performs no I/O and reads no clock.
 package placement
 
 import (
@@ -20,9 +20,9 @@ type Options struct {
 	MoveLimit        int
 	FailedZones      []string // See ZoneMonitor.
 	DelaysZoneRepair bool     // See ZoneMonitor.ShouldDelayRepair.
-	// Leaders has the elected leader of each group, which succeeds a preferred one that has failed. It is optional.
+	// Leaders has the elected leader of each group, which moves last. It is optional.
 	Leaders []model.NodeID
-	// Weights has the load of the group with each shard's index. It is optional.
+	// Weights has the cores of the nodes. It is optional.
 	Weights catalog.Weights
 }
 
@@ -30,10 +30,9 @@ type plannedNode struct {
 	*catalog.Node
 	zoneIndex    int
 	replicaCount int
-	// Replicas follow only coreCount, because their moves are expensive. Leaderships also follow the speed in capacity.
-	coreCount, capacity float64
-	isEligible          bool
-	mustLeave           bool
+	coreCount    float64
+	isEligible   bool
+	mustLeave    bool
 	// isInFailedZone is set if the node must leave only because it is lost together with its zone.
 	isInFailedZone bool
 }
@@ -42,7 +41,7 @@ func (n *plannedNode) getReplicasPerCore(addedCount int) float64 {
 	return float64(n.replicaCount+addedCount) / n.coreCount
 }
 
-// group is the members of a Raft group, preferred leader first.
+// group is the members of a Raft group.
 type group []*plannedNode
 
 type planner struct {
@@ -53,20 +52,21 @@ type planner struct {
 	zoneLimit       int // See getZoneLimit.
 }
 
-// PlaceGroups returns the desired members of each group, preferred leader first, given the current ones. It replaces
+// PlaceGroups returns the desired members of each group, given the current ones. It replaces
 // every lost, draining or removed member for which a candidate exists, except as repairGroup says for a failed zone. A
 // balanced input is returned unchanged.
 func PlaceGroups(nodes []*catalog.Node, groups [][]model.NodeID, options Options) [][]model.NodeID {
 	p := newPlanner(nodes, groups, options)
+	var newGroups []group
 	for index, members := range p.groups {
-		if index < len(options.Leaders) {
-			p.adoptLeader(members, options.Leaders[index])
+		if p.setGroup(index, p.repairGroup(members)); len(members) == 0 && len(p.groups[index]) > 0 {
+			newGroups = append(newGroups, p.groups[index])
 		}
-		p.setGroup(index, p.repairGroup(members))
 	}
-	isCreation := len(groups) > 0 && len(groups[0]) == 0
-	isFinal := p.zoneRepairLimit > 0 && p.moveReplicas()
-	p.balanceLeaders(isFinal || isCreation)
+	p.orderNewGroups(newGroups)
+	if p.zoneRepairLimit > 0 {
+		p.moveReplicas()
+	}
 	desiredGroups := make([][]model.NodeID, len(groups))
 	for index, members := range p.groups {
 		for _, member := range members {
@@ -79,10 +79,9 @@ func PlaceGroups(nodes []*catalog.Node, groups [][]model.NodeID, options Options
 func newPlanner(nodes []*catalog.Node, groups [][]model.NodeID, options Options) *planner {
 	p, nodesByID := &planner{options: options, groups: make([]group, len(groups))}, map[model.NodeID]*plannedNode{}
 	for _, node := range nodes {
-		coreCount := float64(options.Weights.GetCoreCount(node.ID))
 		nodesByID[node.ID] = &plannedNode{
 			Node: node, isEligible: node.IsEligible(options.Role), mustLeave: !canStay(node, options.Role),
-			coreCount: coreCount, capacity: coreCount * options.Weights.GetCoreSpeed(node.ID),
+			coreCount:      float64(options.Weights.GetCoreCount(node.ID)),
 			zoneIndex:      slices.IndexFunc(nodes, func(other *catalog.Node) bool { return other.Zone == node.Zone }),
 			isInFailedZone: node.Lost && !node.Draining && slices.Contains(options.FailedZones, node.Zone),
 		}

@@ -34,19 +34,17 @@ type simulation struct {
 	maxVoterCount int
 	zones         ZoneMonitor
 	now           time.Time
-	leaders       []model.NodeID
 	meanLoad      float64
-	weights       catalog.Weights
 }
 
-type changeCounts struct{ roundCount, moveCount, electionCount int }
+type changeCounts struct{ roundCount, moveCount int }
 
 // converge calls PlaceGroups until nothing changes.
 func (s *simulation) converge(t rapid.TB) (changes changeCounts) {
 	for ; changes.roundCount < 1000; changes.roundCount++ {
 		next := PlaceGroups(s.nodes, s.groups, Options{
 			Role: catalog.RoleHot, VoterCount: min(ComputeVoterCount(s.nodes, catalog.RoleHot), s.maxVoterCount),
-			MoveLimit: 2, FailedZones: s.zones.ListFailedZones(s.nodes, s.now), Leaders: s.leaders, Weights: s.weights,
+			MoveLimit: 2, FailedZones: s.zones.ListFailedZones(s.nodes, s.now),
 			DelaysZoneRepair: s.zones.ShouldDelayRepair(s.meanLoad, s.now),
 		})
 		if reflect.DeepEqual(next, s.groups) {
@@ -57,9 +55,6 @@ func (s *simulation) converge(t rapid.TB) (changes changeCounts) {
 				if !slices.Contains(previous, id) {
 					changes.moveCount++
 				}
-			}
-			if len(previous) == 0 || previous[0] != next[index][0] {
-				changes.electionCount++
 			}
 		}
 		s.groups = next
@@ -94,21 +89,20 @@ func TestGrowthConvergesToBalanceAcrossZones(t *testing.T) {
 		if zoneCount == 3 {
 			s.checkZones(t, expectedVoterCount/2)
 		}
-		replicaCounts, leaderCounts := map[model.NodeID]int{}, map[model.NodeID]int{}
+		replicaCounts := map[model.NodeID]int{}
 		for _, node := range nodes {
-			replicaCounts[node.ID], leaderCounts[node.ID] = 0, 0
+			replicaCounts[node.ID] = 0
 		}
 		for _, members := range s.groups {
 			for _, id := range members {
 				replicaCounts[id]++
 			}
-			leaderCounts[members[0]]++
 			if len(slices.Compact(slices.Sorted(slices.Values(members)))) != expectedVoterCount {
 				t.Fatalf("members=%v, expected %d distinct nodes", members, expectedVoterCount)
 			}
 		}
-		if computeSpread(replicaCounts) > 1 || computeSpread(leaderCounts) > 1 {
-			t.Fatalf("replicas=%v and leaders=%v are unbalanced", replicaCounts, leaderCounts)
+		if computeSpread(replicaCounts) > 1 {
+			t.Fatalf("replicas=%v are unbalanced", replicaCounts)
 		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 )
 
@@ -64,10 +63,13 @@ func computeCapacity(nodeCountsByZone map[string]int, zoneLimit int) (capacity i
 	return capacity
 }
 
+// minBusyLoad is the mean admission.Load.Busy from which further voters would leave too little for merges and bursts.
+const minBusyLoad = 0.55
+
 // ZoneMonitor tells the failure of a zone from independent failures of nodes. The zero value is ready for use.
 type ZoneMonitor struct {
 	failureTimes map[string]time.Time // When all nodes of each failed zone were last seen down.
-	// When no zone had last failed, and when the load last reached admission.MinHighLoad.
+	// When no zone had last failed, and when the load last reached minBusyLoad.
 	healthyAt, busyAt time.Time
 }
 
@@ -101,7 +103,7 @@ func (m *ZoneMonitor) ShouldDelayRepair(meanLoad float64, now time.Time) bool {
 		m.healthyAt = now
 		return false
 	}
-	if meanLoad >= admission.MinHighLoad {
+	if meanLoad >= minBusyLoad {
 		m.busyAt = now
 	}
 	return now.Sub(m.healthyAt) < maxRepairDelay && !m.busyAt.IsZero() && now.Sub(m.busyAt) < minIdleTime

@@ -8,7 +8,6 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -65,8 +64,8 @@ func TestZoneOutageMovesAboutOneReplicaOfAGroupEachWay(t *testing.T) {
 					s.nodes[index].Up, s.nodes[index].Lost = !isDown, isDown
 				}
 				changes := s.converge(t)
-				if changes.moveCount > maxMoveCount || changes.electionCount > 64 || changes.roundCount < 10 {
-					t.Errorf("is_down=%t: changes=%+v, expected at most %d moves and 64 elections in 10 rounds or more",
+				if changes.moveCount > maxMoveCount || changes.roundCount < 10 {
+					t.Errorf("is_down=%t: changes=%+v, expected at most %d moves in 10 rounds or more",
 						isDown, changes, maxMoveCount)
 				}
 			}
@@ -95,7 +94,7 @@ func TestFirstNodeOfAReturningZoneReceivesReplicasOnlyAfterATimeout(t *testing.T
 }
 
 func TestOnlyABusyClusterDelaysTheRepairOfAZone(t *testing.T) {
-	for load, expectedDelay := range map[float64]time.Duration{admission.MinHighLoad / 2: time.Minute, admission.MinHighLoad: maxRepairDelay} {
+	for load, expectedDelay := range map[float64]time.Duration{minBusyLoad / 2: time.Minute, minBusyLoad: maxRepairDelay} {
 		startTime := time.Unix(1e9, 0)
 		s := &simulation{nodes: newNodes(9, 3), groups: make([][]model.NodeID, 18), maxVoterCount: 5, now: startTime, meanLoad: load}
 		s.converge(t)

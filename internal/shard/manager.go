@@ -188,18 +188,13 @@ func (m *Manager) ReportShards() []catalog.ShardReport {
 	return reports
 }
 
-// batchOverheadBytes stands for the CPU time that a batch takes regardless of its size.
-const batchOverheadBytes = 4 << 10
-
-// TakeDecodedBytes returns, by shard, the decompressed size of the batches that Append has had since the previous call.
-func (m *Manager) TakeDecodedBytes() map[model.ShardID]int64 {
-	bytesByShard := map[model.ShardID]int64{}
-	for _, r := range m.listReplicas() {
-		if sizeBytes := r.decodedBytes.Swap(0); sizeBytes > 0 {
-			bytesByShard[r.shard] = sizeBytes
-		}
+// FlushShard flushes the applied entries of a shard that this node leads.
+func (m *Manager) FlushShard(ctx context.Context, shard model.ShardID) error {
+	r, err := m.getLeadingReplica(shard)
+	if err != nil {
+		return err
 	}
-	return bytesByShard
+	return r.flush(ctx)
 }
 
 // getLeadingReplica returns the local replica of shard, or CodeNotLeader unless that leads.
@@ -233,7 +228,6 @@ func (m *Manager) Append(ctx context.Context, route Route, decode func() (*Batch
 		return Receipt{}, err
 	}
 	batch.routingHash = route.Hash
-	r.decodedBytes.Add(int64(batch.payloadBytes) + batchOverheadBytes)
 	receipt, err := r.appendUnlessAtFormerRoute(ctx, batch)
 	if batch.entry.term == 0 { // It was not proposed.
 		defer batch.Discard()

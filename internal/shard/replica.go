@@ -49,7 +49,6 @@ type replica struct {
 	flushing        *semaphore.Weighted // Held during a flush. It guards flushLimitBytes.
 	flushLimitBytes int64               // Of the rows of the next part. Zero selects the usual limit.
 	schedule        schedule
-	decodedBytes    atomic.Int64 // See TakeDecodedBytes.
 	isSplitting     atomic.Bool
 
 	mutex    sync.Mutex // Taken before memtable.mutex.

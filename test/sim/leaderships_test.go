@@ -1,0 +1,93 @@
+package sim_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/simtest"
+	"github.com/epochstore/epochstore/internal/waittest"
+	"github.com/epochstore/epochstore/test/fault/workload"
+)
+
+const leadershipsPerNode = 3
+
+func startZonedCluster(t *testing.T) *simtest.Cluster {
+	const nodeCount = 6
+	cluster := simtest.Start(t, simtest.Options{
+		NodeCount: nodeCount, ShardCount: leadershipsPerNode * nodeCount, Zones: []string{"a", "b", "c"},
+	})
+	cluster.WaitUntilHealthy()
+	return cluster
+}
+
+// waitForLeaderCounts waits until isExpected accepts the leaderships of the nodes by name, as the last node reports them.
+func waitForLeaderCounts(
+	t *testing.T, cluster *simtest.Cluster, timeout time.Duration, isExpected func(map[string]int) bool,
+) {
+	t.Helper()
+	waittest.WaitForSuccess(t, timeout, func() error {
+		status, err := cluster.Nodes[len(cluster.Nodes)-1].Client.GetStatus(t.Context())
+		counts := map[string]int{}
+		for _, node := range status.Nodes {
+			counts[node.Name] = node.Leaders
+		}
+		if err == nil && !isExpected(counts) {
+			err = fmt.Errorf("unexpected leader_counts=%v", counts)
+		}
+		return err
+	})
+}
+
+func isBalanced(counts map[string]int) bool {
+	return slices.Equal(slices.Compact(slices.Sorted(maps.Values(counts))), []int{leadershipsPerNode})
+}
+
+// Its fsyncs are too fast for a degradation, because those of its peers take a quarter as long.
+func TestNodeThatIsBehindGivesUpLeadershipsOneAtATime(t *testing.T) {
+	t.Parallel()
+	simtest.Run(t, func(t *testing.T) {
+		cluster := startZonedCluster(t)
+		load := startLoad(t, cluster, workload.Options{SourceCount: 12, BatchInterval: 500 * time.Millisecond})
+		waitForLeaderCounts(t, cluster, 20*time.Second, isBalanced)
+		for _, member := range cluster.Nodes {
+			member.SetSyncDelay(100 * time.Millisecond)
+		}
+		slowNode := cluster.Nodes[0]
+		slowNode.SetSyncDelay(400 * time.Millisecond)
+		for _, expectedCount := range []int{2, 1} {
+			waitForLeaderCounts(t, cluster, 10*time.Second, func(counts map[string]int) bool {
+				return counts[slowNode.Name] == expectedCount
+			})
+		}
+		for _, member := range cluster.Nodes {
+			member.SetSyncDelay(time.Millisecond)
+		}
+		waitForLeaderCounts(t, cluster, time.Minute, isBalanced)
+		load.checkHistory()
+	})
+}
+
+func TestLeadershipsAreEvenAfterAZoneOutageAndAStaggeredRestart(t *testing.T) {
+	t.Parallel()
+	simtest.Run(t, func(t *testing.T) {
+		cluster := startZonedCluster(t)
+		zoneNodes := cluster.ListZoneNodes("a")
+		cluster.Partition(zoneNodes...)
+		waitForLeaderCounts(t, cluster, 20*time.Second, func(counts map[string]int) bool {
+			return slices.Equal(slices.Sorted(maps.Values(counts)), []int{0, 0, 4, 4, 5, 5})
+		})
+		cluster.Heal()
+		waitForLeaderCounts(t, cluster, time.Minute, isBalanced)
+		for _, member := range cluster.Nodes {
+			member.Kill()
+		}
+		for _, member := range cluster.Nodes {
+			member.Start()
+			time.Sleep(2 * time.Second)
+		}
+		waitForLeaderCounts(t, cluster, 30*time.Second, isBalanced)
+	})
+}
