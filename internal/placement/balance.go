@@ -60,7 +60,7 @@ func (p *planner) listMoves(groupIndex int) (moves []move) {
 // orderNewGroups puts first, in each of newGroups, the member that is first in the fewest groups per core. That one wins the
 // first election. A few passes correct most of the early choices.
 func (p *planner) orderNewGroups(newGroups []group) {
-	const passCount = 4
+	const passCount = 16
 	firstCounts := map[*plannedNode]int{}
 	for _, members := range p.groups {
 		if len(members) > 0 {

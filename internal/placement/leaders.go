@@ -17,6 +17,8 @@ const (
 	// A node gets its next leadership minSettleTime after the last. One for balance also waits for settleTimePerBusy times
 	// its admission.Load.Busy, which shows the effect of the last one only after seconds.
 	minSettleTime, settleTimePerBusy = 2 * time.Second, 25 * time.Second
+	// A successor can be behind for catchUpTime, because the senders of its new shard have a backlog.
+	catchUpTime = 10 * time.Second
 	// A node keeps its last leadership for minLastShardTime, because that shard may overload any node.
 	minLastShardTime = time.Minute
 )
@@ -69,6 +71,7 @@ func PlanTransfers(
 	shards []*catalog.Shard, candidates []Candidate, canTransfer func(*catalog.Shard, model.NodeID) bool,
 ) (transfers []Transfer) {
 	leaders := buildLeaderStates(shards, candidates)
+	isSaturated := 2*countMatches(candidates, func(c Candidate) bool { return c.Load.WasBehind }) > len(candidates)
 	targets := map[model.NodeID]*leaderState{}
 	for _, leader := range leaders {
 		if !leader.IsRepairing && leader.SettledTime >= minSettleTime {
@@ -84,14 +87,14 @@ func PlanTransfers(
 		for _, shard := range source.shards {
 			for _, id := range shard.Voters {
 				target := targets[id]
-				if target != nil && target != source && findReason(source, target) != "" &&
+				if target != nil && target != source && findReason(source, target, isSaturated) != "" &&
 					(best == nil || compareTargets(target, best) < 0) && canTransfer(shard, id) {
 					best = target
 				}
 			}
 		}
 		if best != nil {
-			transfers = append(transfers, Transfer{source.ID, best.ID, findReason(source, best)})
+			transfers = append(transfers, Transfer{source.ID, best.ID, findReason(source, best, isSaturated)})
 			delete(targets, best.ID)
 		}
 	}
@@ -121,20 +124,24 @@ func buildLeaderStates(shards []*catalog.Shard, candidates []Candidate) (leaders
 	return leaders
 }
 
-// findReason returns why source should give target a leadership, or "".
-func findReason(source, target *leaderState) TransferReason {
+// findReason returns why source should give target a leadership, or "". If isSaturated, most nodes have been behind, so
+// that one of them is no slower than the others.
+func findReason(source, target *leaderState, isSaturated bool) TransferReason {
+	isBehind := source.Load.IsBehind()
 	isFairer := target.getCountPerCore(1) <= source.getCountPerCore(-1)
-	isBelowShare := isFairer && float64(len(target.shards)) < target.share
-	isAboveShare := float64(len(source.shards)) > source.share
+	evensShares := isFairer && float64(len(source.shards)) > source.share && float64(len(target.shards)) < target.share &&
+		(!target.Load.WasBehind || isSaturated && (isBehind || !target.Load.IsBehind()))
 	switch {
-	case len(source.shards) > source.getMaxCount() && isBelowShare && (source.Load.IsBehind() || !target.Load.IsBehind()):
+	case evensShares && len(source.shards) > source.getMaxCount():
 		return ReasonExcess
-	case source.Load.IsBehind() && target.Load.HasRoom() && len(target.shards) < target.getMaxCount() &&
+	case isBehind && source.SettledTime < catchUpTime:
+		return ""
+	case isBehind && target.Load.HasRoom() && len(target.shards) < target.getMaxCount() &&
 		(len(source.shards) > 1 || source.SettledTime >= minLastShardTime):
 		return ReasonBehind
 	case target.SettledTime < minSettleTime+time.Duration(target.Load.Busy*float64(settleTimePerBusy)):
 		return ""
-	case source.Load.IsBehind() && isAboveShare && isBelowShare: // No node has room, as without a zone.
+	case isBehind && evensShares: // No node has room, as without a zone.
 		return ReasonBehind
 	case isFairer && target.Load.HasRoom():
 		return ReasonBalance

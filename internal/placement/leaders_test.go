@@ -168,7 +168,9 @@ func TestSlowNodeShedsOnlyWhatItCannotSustain(t *testing.T) {
 		duration                             time.Duration
 		minCount, maxCount, maxTransferCount int
 	}{
-		{1, time.Hour, 4, 4, 0}, {0.6, time.Hour, 4, 4, 0}, {0.45, 15 * time.Second, 1, 2, 3}, {0.45, time.Hour, 1, 2, 0},
+		{1, time.Hour, 4, 4, 0}, {0.6, time.Hour, 4, 4, 0},
+		// It sheds more than necessary until its senders have caught up.
+		{0.45, 15 * time.Second, 0, 2, 4}, {0.45, 2 * time.Minute, 2, 2, 2}, {0.45, time.Hour, 2, 2, 0},
 		{0.1, time.Hour, 0, 0, 2}, {1, 2 * time.Minute, 4, 4, 4},
 	} {
 		s.speeds[1] = phase.speed

@@ -54,6 +54,12 @@ func TestShrinkingKeepsOneRunningVoterInEachZone(t *testing.T) {
 	}
 }
 
+func (s *simulation) setFirstZone(isUp, isLost bool) {
+	for index := 0; index < len(s.nodes); index += 3 {
+		s.nodes[index].Up, s.nodes[index].Lost = isUp, isLost
+	}
+}
+
 func TestZoneOutageMovesAboutOneReplicaOfAGroupEachWay(t *testing.T) {
 	for voterCount, maxMoveCount := range map[int]int{3: 105, 5: 64} {
 		t.Run(fmt.Sprint("voter_count=", voterCount), func(t *testing.T) {

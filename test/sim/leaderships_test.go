@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/simtest"
 	"github.com/epochstore/epochstore/internal/waittest"
 	"github.com/epochstore/epochstore/test/fault/workload"
@@ -28,8 +29,9 @@ func waitForLeaderCounts(
 	t *testing.T, cluster *simtest.Cluster, timeout time.Duration, isExpected func(map[string]int) bool,
 ) {
 	t.Helper()
+	observer := cluster.NewClient(client.Options{URLs: []string{cluster.Nodes[len(cluster.Nodes)-1].URL}})
 	waittest.WaitForSuccess(t, timeout, func() error {
-		status, err := cluster.Nodes[len(cluster.Nodes)-1].Client.GetStatus(t.Context())
+		status, err := observer.GetStatus(t.Context())
 		counts := map[string]int{}
 		for _, node := range status.Nodes {
 			counts[node.Name] = node.Leaders
@@ -47,7 +49,6 @@ func isBalanced(counts map[string]int) bool {
 
 // Its fsyncs are too fast for a degradation, because those of its peers take a quarter as long.
 func TestNodeThatIsBehindGivesUpLeadershipsOneAtATime(t *testing.T) {
-	t.Parallel()
 	simtest.Run(t, func(t *testing.T) {
 		cluster := startZonedCluster(t)
 		load := startLoad(t, cluster, workload.Options{SourceCount: 12, BatchInterval: 500 * time.Millisecond})
@@ -71,7 +72,6 @@ func TestNodeThatIsBehindGivesUpLeadershipsOneAtATime(t *testing.T) {
 }
 
 func TestLeadershipsAreEvenAfterAZoneOutageAndAStaggeredRestart(t *testing.T) {
-	t.Parallel()
 	simtest.Run(t, func(t *testing.T) {
 		cluster := startZonedCluster(t)
 		zoneNodes := cluster.ListZoneNodes("a")
