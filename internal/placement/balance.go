@@ -58,21 +58,28 @@ func (p *planner) listMoves(groupIndex int) (moves []move) {
 }
 
 // orderNewGroups puts first, in each of newGroups, the member that is first in the fewest groups per core. That one wins the
-// first election. A few passes correct most of the early choices.
+// first election.
 func (p *planner) orderNewGroups(newGroups []group) {
-	const passCount = 16
+	const maxPassCount = 16
 	firstCounts := map[*plannedNode]int{}
 	for _, members := range p.groups {
 		if len(members) > 0 {
 			firstCounts[members[0]]++
 		}
 	}
-	for _, members := range slices.Repeat(newGroups, passCount) {
+	getCountPerCore := func(node *plannedNode, addedCount int) float64 {
+		return float64(firstCounts[node]+addedCount) / node.coreCount
+	}
+	compareNodes := func(a, b *plannedNode) int { return cmp.Compare(getCountPerCore(a, 1), getCountPerCore(b, 1)) }
+	for _, members := range slices.Repeat(newGroups, maxPassCount) {
+		lowestCount := getCountPerCore(slices.MinFunc(p.candidates, compareNodes), 1)
+		hasSurplus := func(node *plannedNode) bool { return getCountPerCore(node, 0) > lowestCount }
+		if !slices.ContainsFunc(p.candidates, hasSurplus) {
+			return
+		}
 		firstCounts[members[0]]--
-		// Among equal members, another one than the first is chosen, so that a surplus can travel to a node with a deficit.
-		best := slices.MinFunc(slices.Concat(members[1:], members[:1]), func(a, b *plannedNode) int {
-			return cmp.Compare(float64(firstCounts[a]+1)/a.coreCount, float64(firstCounts[b]+1)/b.coreCount)
-		})
+		// Among equal members, another than the first is chosen, so that a surplus can travel to a node with a deficit.
+		best := slices.MinFunc(slices.Concat(members[1:], members[:1]), compareNodes)
 		members[slices.Index(members, best)], members[0] = members[0], best
 		firstCounts[best]++
 	}

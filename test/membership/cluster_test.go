@@ -53,6 +53,10 @@ func requireSuccess(t *testing.T, err error) {
 
 // startCluster runs t in parallel, and returns once a node for each element of roles is ready.
 func startCluster(t *testing.T, configuration string, roles ...string) *cluster {
+	return startClusterWithShards(t, configuration, shardCount, roles...)
+}
+
+func startClusterWithShards(t *testing.T, configuration string, shardCount int, roles ...string) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, configFile: filepath.Join(t.TempDir(), "config.yaml")}
 	requireSuccess(t, os.WriteFile(c.configFile, []byte(configuration), 0o600))

@@ -30,7 +30,7 @@ func (n *node) throttleProcess() (stop func()) {
 }
 
 func TestSlowNodeLosesItsWorkUntilItRecovers(t *testing.T) {
-	c := startCluster(t, "", allRoles, allRoles, allRoles)
+	c := startClusterWithShards(t, "", 3, allRoles, allRoles, allRoles)
 	c.writeLogs(c.nodes[0], recordCount, 0)
 	slowNode, observer := c.nodes[0], c.nodes[2]
 	isLeader := func(status client.Status) bool { return findNode(status, slowNode.Name).Leaders > 0 }
