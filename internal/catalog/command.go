@@ -186,6 +186,13 @@ type FlushCommand struct {
 	Log          model.LogRange
 	Part         *Part
 	BatchIndexes []Part
+	// Replaces is an earlier part of Log with Part.IsInLog, or zero. It needs model.Version070.
+	Replaces model.PartID `cbor:",omitempty"`
+}
+
+// needsVersion070 can be called on nil.
+func (f *FlushCommand) needsVersion070() bool {
+	return f != nil && (f.Replaces != 0 || f.Part != nil && f.Part.IsInLog)
 }
 
 // RewriteCommand replaces live parts from the next epoch on. Without outputs, it deletes their rows.

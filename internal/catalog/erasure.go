@@ -154,7 +154,7 @@ func (e *Erasure) IsPending(part *Part) bool {
 
 // isLostFlush reports whether p is flushed, and cannot be merged unless a copy returns.
 func (p *Part) isLostFlush() bool {
-	return p.Kind == Flushed && (len(p.Locations) == 0 || p.IsAbsent())
+	return p.Kind == Flushed && (len(p.Locations) == 0 && !p.IsInLog || p.IsAbsent())
 }
 
 func (e *Erasure) selects(part *Part) bool {

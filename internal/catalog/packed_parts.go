@@ -83,6 +83,8 @@ const hasCommitEpochsFlag, isMergedFlag, hasFirstCommitEpochFlag, hasShardCountF
 
 const hasAbsenceFlag, isFinalAbsenceFlag, hasEarlierAbsencesFlag, hasUntimedResendFlag = 16, 32, 64, 128
 
+const isInLogFlag = 256
+
 func appendVisibility(buffer []byte, part *Part) []byte {
 	var flags uint64
 	if part.HasCommitEpochs {
@@ -90,6 +92,9 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 	}
 	if part.IsMerged {
 		flags |= isMergedFlag
+	}
+	if part.IsInLog {
+		flags |= isInLogFlag
 	}
 	if part.FirstCommitEpoch != 0 {
 		flags |= hasFirstCommitEpochFlag
@@ -134,6 +139,7 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 func readVisibility(reader *wire.Reader, part *Part) {
 	flags := reader.ReadUvarint()
 	part.HasCommitEpochs, part.IsMerged = flags&hasCommitEpochsFlag != 0, flags&isMergedFlag != 0
+	part.IsInLog = flags&isInLogFlag != 0
 	part.AllRowsEpoch = part.BeginEpoch - model.EpochNumber(reader.ReadUvarint())
 	part.FirstRowEpoch = part.AllRowsEpoch - model.EpochNumber(reader.ReadUvarint())
 	if flags&hasFirstCommitEpochFlag != 0 {

@@ -47,20 +47,19 @@ type timeBucket struct {
 	parts partList
 }
 
-// partList is sorted by ID, which is commit order. Stream histories are in log order, in which merges need not commit.
+// partList is sorted by a partOrder.
 type partList []*Part
 
-func (l partList) search(target *Part) (int, bool) {
-	return slices.BinarySearchFunc(l, target, func(part, target *Part) int {
-		if target.Kind == StreamHistory {
-			return cmp.Compare(part.Log.After, target.Log.After)
-		}
-		return cmp.Compare(part.ID, target.ID)
-	})
-}
+type partOrder func(a, b *Part) int
 
-func (l partList) put(part *Part) partList {
-	index, exists := l.search(part)
+// compareIDs is the order of the commits.
+func compareIDs(a, b *Part) int { return cmp.Compare(a.ID, b.ID) }
+
+// compareLogs orders the flushes or the stream histories of one shard, which need not commit in that order.
+func compareLogs(a, b *Part) int { return cmp.Compare(a.Log.After, b.Log.After) }
+
+func (l partList) put(part *Part, order partOrder) partList {
+	index, exists := slices.BinarySearchFunc(l, part, order)
 	if !exists {
 		return slices.Insert(l, index, part)
 	}
@@ -68,8 +67,8 @@ func (l partList) put(part *Part) partList {
 	return l
 }
 
-func (l partList) remove(part *Part) partList {
-	index, _ := l.search(part)
+func (l partList) remove(part *Part, order partOrder) partList {
+	index, _ := slices.BinarySearchFunc(l, part, order)
 	return slices.Delete(l, index, index+1)
 }
 
@@ -142,18 +141,18 @@ func (x *partIndex) unindexEntry(part *Part) {
 	}
 }
 
-func (x *partIndex) updateLists(part *Part, update func(partList, *Part) partList) {
+func (x *partIndex) updateLists(part *Part, update func(partList, *Part, partOrder) partList) {
 	if part.Kind == BatchIndex {
 		key := shardKey{part.Log.Shard, part.ShardCount}
-		x.batchIndexes[key] = update(x.batchIndexes[key], part)
+		x.batchIndexes[key] = update(x.batchIndexes[key], part, compareIDs)
 		return
 	}
 	if part.Kind == StreamHistory {
-		x.histories[part.Log.Shard] = update(x.histories[part.Log.Shard], part)
+		x.histories[part.Log.Shard] = update(x.histories[part.Log.Shard], part, compareLogs)
 		return
 	}
 	if part.IsOwnFlush() {
-		x.flushed[part.Log.Shard] = update(x.flushed[part.Log.Shard], part)
+		x.flushed[part.Log.Shard] = update(x.flushed[part.Log.Shard], part, compareLogs)
 	}
 	dayKey, key := part.Times.Start/dayNanos, part.Times.Start/timeBucketNanos
 	day := x.byDay[dayKey]
@@ -167,7 +166,7 @@ func (x *partIndex) updateLists(part *Part, update func(partList, *Part) partLis
 		day.buckets[key] = bucket
 	}
 	day.times, bucket.times, bucket.parts = day.times.Union(part.Times), bucket.times.Union(part.Times),
-		update(bucket.parts, part)
+		update(bucket.parts, part, compareIDs)
 	if len(bucket.parts) == 0 {
 		delete(day.buckets, key)
 	}

@@ -64,6 +64,9 @@ func isReplicated(part *Part, isUsable func(model.NodeID) bool) bool {
 
 func (c *contents) isMember(id model.NodeID) bool { return c.nodes[id] != nil }
 
+// isAvailable reports whether the node id is a member that is not lost.
+func (c *contents) isAvailable(id model.NodeID) bool { return c.isMember(id) && !c.nodes[id].Lost }
+
 func (c *contents) validateOutputs(outputs ...Part) error {
 	for index := range outputs {
 		if !isReplicated(&outputs[index], c.isMember) {
@@ -130,6 +133,9 @@ func (c *contents) commitFlush(command *FlushCommand) error {
 		return model.Errorf(model.CodeInvalidArgument,
 			"a flush needs a part and a nonempty range of an existing shard, but has log=%+v", log)
 	}
+	if command.Replaces != 0 {
+		return c.replaceFlush(command)
+	}
 	shard := *c.shards[log.Shard]
 	if log.After != shard.FlushedIndex {
 		return model.Errorf(model.CodeConflict, "the flush of shard=%d starts after index=%d, but flushed_index=%d",
@@ -173,7 +179,7 @@ func (c *contents) getLiveParts(ids []model.PartID) ([]Part, error) {
 func (c *contents) validateRelocation(command *RelocateCommand, updatedPart *Part) error {
 	locations := updatedPart.Locations
 	isValid := slices.ContainsFunc(locations, func(location Location) bool {
-		return location.Tier == model.Cold || (c.isMember(location.Node) && !c.nodes[location.Node].Lost)
+		return location.Tier == model.Cold || c.isAvailable(location.Node)
 	})
 	if len(command.Add) > 0 && len(locations)+len(command.Remove) == 1 {
 		return nil
@@ -217,6 +223,8 @@ func (c *contents) relocatePart(command *RelocateCommand) error {
 	}
 	updatedPart := *part
 	updatedPart.Locations = slices.Concat(keptLocations, command.Add)
+	updatedPart.IsInLog = part.IsInLog && !updatedPart.HasObject() &&
+		(Observations{}).CountFiles(&updatedPart, c.isAvailable) < MaxFileCount
 	if err := c.validateRelocation(command, &updatedPart); err != nil {
 		return err
 	}

@@ -76,7 +76,15 @@ func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 		}
 		return Plan{}, errSnapshotGone
 	}
-	plan := Plan{Layout: s.selectLayout(selector.Tenant, epoch)}
+	plan := s.buildPlan(epoch, selector, s.selectLayout(selector.Tenant, epoch))
+	if s.hasUnreachableMergeInput(&plan) && s.isPinned(selector.Tenant, epoch.Number) {
+		plan = s.buildPlan(epoch, selector, Layout{selector.Tenant, s.getNewestEpoch().Number})
+	}
+	return plan, nil
+}
+
+func (s *State) buildPlan(epoch *Epoch, selector Selector, layout Layout) Plan {
+	plan := Plan{Layout: layout}
 	addPart := func(part *Part) {
 		switch {
 		case !isVisible(part, epoch, plan.Layout.Epoch) || !selector.Matches(part):
@@ -102,7 +110,7 @@ func (s *State) BuildPlan(epoch *Epoch, selector Selector) (Plan, error) {
 				model.LogRange{Shard: shard.ID, After: shard.FlushedIndex, Through: epoch.Cuts.GetIndex(shard.ID)})
 		}
 	}
-	return plan, nil
+	return plan
 }
 
 // SortParts sorts p.Parts by ID.

@@ -25,7 +25,7 @@ type RecoverCommand struct {
 	IsCatalogRecovered bool            `cbor:",omitempty"`
 	Shards             []ShardRecovery `cbor:",omitempty"`
 	// CompactedIndexes has the index through which a replica has discarded the log of a shard. Above the shard's
-	// FlushedIndex, the catalog has lost the commit of a flush.
+	// FlushedIndex, the catalog has lost the commit of a flush, and above its released index that of a merge or a move.
 	CompactedIndexes map[model.ShardID]uint64 `cbor:",omitempty"`
 	// DeletedObjects are those that Nodes have deleted after commands that the catalog has lost.
 	DeletedObjects []model.CopyID `cbor:",omitempty"`
@@ -147,7 +147,8 @@ func (r *RecoverCommand) newLossFilter() func(Location) bool {
 func (c *contents) listLostParts(command *RecoverCommand) []*Part {
 	isLost := command.newLossFilter()
 	return selectParts(c.parts.byID, func(part *Part) bool {
-		return !slices.ContainsFunc(part.Locations, func(location Location) bool { return !isLost(location) })
+		return !command.keepsLog(part) &&
+			!slices.ContainsFunc(part.Locations, func(location Location) bool { return !isLost(location) })
 	})
 }
 
@@ -197,6 +198,7 @@ func (c *contents) applyRecovery(command *RecoverCommand) error {
 		c.retireNode(id, Fenced)
 	}
 	c.removeDeletedObjects(command)
+	c.releaseLostLogs(command)
 	c.applyLaterRules(command.LaterRules)
 	for _, part := range c.listLostParts(command) {
 		c.addLostIndex(part)

@@ -122,7 +122,7 @@ func (c *contents) describeLastCopies(node *Node, remains func(model.NodeID) boo
 	var times model.TimeRange
 	tenants := map[string]bool{}
 	for _, part := range c.parts.local.Scan {
-		if !hasCopyOn(part, node.ID) || part.IsMerged || slices.ContainsFunc(part.Locations, func(other Location) bool {
+		if !hasCopyOn(part, node.ID) || part.IsMerged || part.IsInLog || slices.ContainsFunc(part.Locations, func(other Location) bool {
 			return other.Tier == model.Cold || remains(other.Node)
 		}) {
 			continue

@@ -181,6 +181,7 @@ func (c *contents) commitRewrite(command *RewriteCommand) error {
 			continue
 		}
 		input.EndEpoch, input.IsMerged = nextEpoch, command.Horizon != 0
+		input.IsInLog = input.IsInLog && !input.IsMerged
 		c.parts.replace(&input)
 	}
 	for _, output := range command.Outputs {

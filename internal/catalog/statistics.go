@@ -97,7 +97,7 @@ func (c *contents) newCopyCheck(observations Observations, quorumSize int) copyC
 func (c *copyCheck) lacksCopy(part *Part, isCounted func(model.NodeID) bool) bool {
 	c.isWriteThrough = c.isWriteThrough || part.HasObject() && len(part.Locations) > 1
 	isOfFlush := part.Kind == Flushed || part.Kind == BatchIndex
-	needsQuorum := (c.isWriteThrough || c.hasUploads && isOfFlush) && !part.HasObject() && !part.IsMerged
+	needsQuorum := (c.isWriteThrough || c.hasUploads && isOfFlush) && !part.HasObject() && !part.IsMerged && !part.IsInLog
 	return !c.observations.IsReplicated(part, isCounted) ||
 		needsQuorum && c.observations.CountFiles(part, isCounted) < c.quorumSize
 }

@@ -187,6 +187,9 @@ type Part struct {
 	CreatedAt  time.Duration     // Reading of the lease clock at commit.
 	Visibility
 	IsMerged bool `cbor:",omitempty"` // The part has ended, and pinned epochs find its rows in other parts.
+	// IsInLog marks a flush whose entries the shard keeps in place of a third file. It ends with that file, an object or the
+	// merge, and needs model.Version070.
+	IsInLog bool `cbor:",omitempty"`
 
 	Absence Absence `cbor:",omitzero"`
 }

@@ -21,7 +21,7 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
-	if c.PublishAnalysis != nil || c.Recover.discardsLog() {
+	if c.PublishAnalysis != nil || c.Recover.discardsLog() || c.Flush.needsVersion070() {
 		return model.Version070
 	}
 	if c.LateBatches != nil || c.Recover != nil && c.Recover.LaterRules != nil || c.Erasure.needsVersion060() ||

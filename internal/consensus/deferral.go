@@ -56,8 +56,9 @@ func (r *replica) sendAppend(message *pb.Message) {
 	if remote == nil {
 		return
 	}
-	// The follower can be replacing a lost copy. Raft repeats the append, and startPayloadFetch completes the entries.
+	// The follower can be replacing a lost copy. It needs the payloads, and Raft repeats the append.
 	if slices.ContainsFunc(entries, r.store.isHeaderOnly) {
+		r.startPayloadFetch(message.GetIndex())
 		r.node.ReportUnreachable(to)
 		return
 	}

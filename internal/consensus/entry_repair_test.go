@@ -36,7 +36,7 @@ func (c *testCluster) corruptEntry(node *testNode, index uint64) {
 }
 
 func (n *testNode) readData(index uint64) (data string, err error) {
-	err = n.getGroup(testGroup).ReadEntries(index-1, index, func(_ uint64, entryData []byte) error {
+	err = n.getGroup(testGroup).ReadEntries(index-1, index, func(_, _ uint64, entryData []byte) error {
 		data = string(entryData)
 		return nil
 	})

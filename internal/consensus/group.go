@@ -157,7 +157,7 @@ func (g *Group) createNotLeaderErrorLocked() error {
 // ReadEntries calls visit for every applied index in (after, through], with nil data for Raft's own entries.
 // The data is never header-only. The error is CodeMoved if the range was compacted, and CodeUnavailable while no peer
 // can replace a corrupt or header-only entry.
-func (g *Group) ReadEntries(after, through uint64, visit func(index uint64, data []byte) error) error {
+func (g *Group) ReadEntries(after, through uint64, visit func(index, term uint64, data []byte) error) error {
 	if commitIndex := g.commitIndex.Load(); through > commitIndex {
 		return model.Errorf(model.CodeUnavailable, "group=%d has commit_index=%d, below through=%d",
 			g.id, commitIndex, through)
@@ -178,7 +178,7 @@ func (g *Group) ReadEntries(after, through uint64, visit func(index uint64, data
 		if err != nil {
 			return err
 		}
-		if err := visit(index, getUserData(entry)); err != nil {
+		if err := visit(index, entry.GetTerm(), getUserData(entry)); err != nil {
 			return err
 		}
 		index++

@@ -149,6 +149,6 @@ func (h *Host) handleCompleteLog(ctx context.Context, request completeLogRequest
 		return struct{}{}, model.Errorf(model.CodeUnavailable, "the node has no replica of group=%d with commit_index=%d",
 			request.Group, request.CommitIndex)
 	}
-	_, err := group.fetchAllPayloads(ctx)
+	_, err := group.fetchAllPayloads(ctx, 0)
 	return struct{}{}, err
 }

@@ -42,7 +42,7 @@ func TestProposalsApplyInCallOrderOnEveryReplica(t *testing.T) {
 	c.waitForEntry(testGroup, "last", c.nodes...)
 	for _, node := range c.nodes {
 		number := 0
-		err := node.getGroup(testGroup).ReadEntries(indexes[0]-1, indexes[499], func(index uint64, data []byte) error {
+		err := node.getGroup(testGroup).ReadEntries(indexes[0]-1, indexes[499], func(index, _ uint64, data []byte) error {
 			if expected := fmt.Sprint("entry", number); string(data) != expected || index != indexes[number] {
 				return fmt.Errorf("index=%d data=%q, expected index=%d data=%q", index, data, indexes[number], expected)
 			}

@@ -159,7 +159,6 @@ func (r *replica) tickLeader() {
 	caughtUp := r.listCaughtUpNodes()
 	if h.tickCount%holderChoiceTicks == 0 {
 		r.chooseHolders()
-		r.startPayloadFetch()
 	}
 	holders := r.listPayloadHolders(caughtUp)
 	r.group.updateStatus(func(groupStatus *Status) { groupStatus.CaughtUp, groupStatus.PayloadHolders = caughtUp, holders })

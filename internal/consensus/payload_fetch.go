@@ -150,10 +150,10 @@ func (g *Group) storePayloads(entries []entryID, data [][]byte) error {
 	return err
 }
 
-// fetchAllPayloads returns once the log durably has every payload, apart from those that compactedPeer has compacted.
-// It waits for each range to be durable, so that the fsyncs of other groups stay short.
-func (g *Group) fetchAllPayloads(ctx context.Context) (compactedPeer model.Peer, err error) {
-	for after := uint64(0); err == nil; {
+// fetchAllPayloads returns once the log durably has the payload of every entry above after, apart from those that
+// compactedPeer has compacted. It waits for each range to be durable, so that the fsyncs of other groups stay short.
+func (g *Group) fetchAllPayloads(ctx context.Context, after uint64) (compactedPeer model.Peer, err error) {
+	for err == nil {
 		entries := g.store.listHeaderOnlyEntries(after, 1)
 		if err = g.host.callDurably(ctx, func() {}); err != nil || len(entries) == 0 {
 			break
@@ -166,15 +166,15 @@ func (g *Group) fetchAllPayloads(ctx context.Context) (compactedPeer model.Peer,
 	return compactedPeer, err
 }
 
-// startPayloadFetch completes the log of a leader in the background, for its flushes and its followers.
-func (r *replica) startPayloadFetch() {
-	if r.isFetchingPayloads || !r.store.hasHeaderOnlyEntries() {
+// startPayloadFetch completes the log of a leader above after in the background, for a follower.
+func (r *replica) startPayloadFetch(after uint64) {
+	if r.isFetchingPayloads {
 		return
 	}
 	r.isFetchingPayloads = true
 	h := r.host
 	h.startTask(func() {
-		compactedPeer, err := r.group.fetchAllPayloads(h.ctx)
+		compactedPeer, err := r.group.fetchAllPayloads(h.ctx, after)
 		h.inbox.post(func() {
 			r.isFetchingPayloads = false
 			if err != nil && h.tickCount >= r.nextFetchWarningTick {

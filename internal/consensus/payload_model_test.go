@@ -182,7 +182,7 @@ func (m *payloadModel) flush() {
 	reader, lastIndex := m.voters[m.random.IntN(len(m.voters))], m.commit(testGroup, "flush")
 	m.waitForCommitIndex(lastIndex, reader)
 	m.waitUntil("a voter reads the unflushed entries", func() bool {
-		return reader.getGroup(testGroup).ReadEntries(m.flushedIndex.Load(), lastIndex, func(index uint64, data []byte) error {
+		return reader.getGroup(testGroup).ReadEntries(m.flushedIndex.Load(), lastIndex, func(index, _ uint64, data []byte) error {
 			if expected, exists := m.acknowledged.Load(index); exists && expected != string(data) {
 				m.t.Errorf("index=%d has data=%q, expected %q", index, data, expected)
 			}

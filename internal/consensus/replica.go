@@ -261,7 +261,6 @@ func (r *replica) updateRole() {
 		})
 		r.host.metrics.elections.Inc()
 		r.logger.Info("the replica became leader", "term", r.leaderTerm)
-		r.startPayloadFetch()
 	}
 }
 

@@ -231,7 +231,7 @@ func (p *recoveryPlanner) hasLostPayloads(found survivors, flushedIndex uint64) 
 
 func (p *recoveryPlanner) planShard(shard *catalog.Shard, plan *recoveryPlan) error {
 	found := p.findSurvivors(GetShardGroup(shard.ID))
-	if found.compactedIndex > shard.FlushedIndex {
+	if found.compactedIndex > p.state.GetReleasedIndex(shard.ID) {
 		plan.command.CompactedIndexes[shard.ID] = found.compactedIndex
 	}
 	if !p.hasLostMajority(found, shard.Voters) {

@@ -195,12 +195,12 @@ func (n *fakeNode) propose(data []byte, local any, _ time.Duration) (proposal, e
 	return proposedEntry, nil
 }
 
-func (n *fakeNode) ReadEntries(after, through uint64, visit func(uint64, []byte) error) error {
+func (n *fakeNode) ReadEntries(after, through uint64, visit func(uint64, uint64, []byte) error) error {
 	if after < n.snapshotIndex {
 		return newMovedError(after, n.snapshotIndex)
 	}
 	for index := after + 1; index <= through; index++ {
-		if err := visit(index, n.log[index-1].data); err != nil {
+		if err := visit(index, n.log[index-1].term, n.log[index-1].data); err != nil {
 			return err
 		}
 	}
@@ -208,8 +208,8 @@ func (n *fakeNode) ReadEntries(after, through uint64, visit func(uint64, []byte)
 }
 
 func (n *fakeNode) Compact(index uint64, snapshot []byte) {
-	if flushedIndex := n.catalog.GetShard(n.replica.shard).FlushedIndex; index > flushedIndex {
-		n.reporter.Fatalf("Compact(index=%d) precedes the flush, flushed_index=%d", index, flushedIndex)
+	if releasedIndex := n.catalog.GetReleasedIndex(n.replica.shard); index > releasedIndex {
+		n.reporter.Fatalf("Compact(index=%d) exceeds released_index=%d", index, releasedIndex)
 	}
 	n.snapshotIndex, n.snapshot = index, snapshot
 }
@@ -268,6 +268,16 @@ func (n *fakeNode) Put(_ context.Context, data []byte, _ model.Tier) ([]catalog.
 func (n *fakeNode) PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
 	locations, err := n.Put(ctx, file.Data, tier)
 	return catalog.Part{Segments: file.Segments, SizeBytes: int64(len(file.Data)), Locations: locations}, err
+}
+
+func (n *fakeNode) PutLoggedFlush(ctx context.Context, file part.File) (catalog.Part, error) {
+	entry, err := n.PutPart(ctx, file, model.Hot)
+	entry.IsInLog = true
+	return entry, err
+}
+
+func (n *fakeNode) HasReadableCopy(_ context.Context, entry *catalog.Part) bool {
+	return n.files[entry.Locations[0].Copy] != nil
 }
 
 func (n *fakeNode) Abandon(context.Context, []catalog.Location) {}

@@ -118,7 +118,9 @@ func (r *replica) flushRange(ctx context.Context, logRange model.LogRange, maxFi
 	}
 	group.Go(func() error {
 		return r.memtable.visitAll(groupContext, logRange.After, logRange.Through, func(ranges []Rows) (err error) {
-			*command.Part, err = r.writePart(groupContext, ranges, history, maxFileBytes)
+			*command.Part, err = r.writePart(groupContext, ranges, history, partOptions{
+				maxFileBytes: maxFileBytes, canRetainLog: r.manager.options.Catalog.State().CanRetainLog(r.shard),
+			})
 			return err
 		})
 	})
@@ -167,8 +169,13 @@ func (r *replica) getFlushInput(ctx context.Context, logRange model.LogRange) (H
 		records[countRecordsThrough(records, logRange.After):countRecordsThrough(records, logRange.Through)], nil
 }
 
+type partOptions struct {
+	maxFileBytes int64 // Zero is unlimited.
+	canRetainLog bool  // See catalog.Part.IsInLog.
+}
+
 func (r *replica) writePart(
-	ctx context.Context, ranges []Rows, history History, maxFileBytes int64,
+	ctx context.Context, ranges []Rows, history History, options partOptions,
 ) (catalog.Part, error) {
 	blocks := make([]*block.Block, len(ranges))
 	sizeBytes := 0
@@ -187,14 +194,18 @@ func (r *replica) writePart(
 			file, err = part.Encode(blocks, part.Options{
 				Sections: map[string][]byte{CoverageSection: history.Encode()},
 				Yield:    func() error { return admission.Yield(ctx) },
-				MaxBytes: maxFileBytes,
+				MaxBytes: options.maxFileBytes,
 			})
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		writtenPart, err = r.manager.options.Store.PutPart(ctx, file, model.Hot)
+		if store := r.manager.options.Store; options.canRetainLog {
+			writtenPart, err = store.PutLoggedFlush(ctx, file)
+		} else {
+			writtenPart, err = store.PutPart(ctx, file, model.Hot)
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", errPartNotStored, err)
 		}

@@ -94,7 +94,7 @@ func (m *memtable) decodeLogEntry(
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	err = m.log.ReadEntries(index-1, index, func(_ uint64, data []byte) error {
+	err = m.log.ReadEntries(index-1, index, func(_, _ uint64, data []byte) error {
 		logEntry, err := decodeEntry(data)
 		if err != nil {
 			return fmt.Errorf("read log entry index=%d: %w", index, err)

@@ -42,6 +42,9 @@ type schedule struct {
 	buildIndex                          uint64 // The last queued entry of a leader, or zero.
 	isReleaseDue                        bool
 	isFlushing, isBuilding, isReleasing atomic.Bool
+
+	repairAt    time.Time // See loggedFlushCheckInterval.
+	isRepairing atomic.Bool
 }
 
 // Run builds and flushes the memtables of the shards that this node leads, and releases flushed entries on all
@@ -65,6 +68,8 @@ func (m *Manager) Run(ctx context.Context) {
 			}
 			for _, r := range m.listReplicas() {
 				r.startReleaseIfDue(ctx, &tasks)
+				r.compactLog()
+				r.startFlushRepairIfDue(ctx, &tasks, now)
 				r.startSplitIfDue(ctx, &tasks)
 				r.maintainTableIfDue(ctx, &tasks, now)
 				if through := r.schedule.buildIndex; through != 0 && r.schedule.isBuilding.CompareAndSwap(false, true) {

@@ -3,7 +3,8 @@
 // Invariants:
 //   - Each batch applies once, and the batches of a stream apply in sequence without gaps.
 //   - The Table at a log index is a function of the entries up to that index.
-//   - A replica releases an entry only after the catalog has committed its flush.
+//   - A replica releases an entry only after the catalog has committed its flush, and compacts it only once no logged
+//     flush has it.
 //   - The deduplication record of every applied batch is in the replica's memory or in a committed batch index file.
 package shard
 
@@ -43,6 +44,8 @@ type Catalog interface {
 type FileStore interface {
 	batchindex.Store
 	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
+	PutLoggedFlush(ctx context.Context, file part.File) (catalog.Part, error)
+	HasReadableCopy(ctx context.Context, entry *catalog.Part) bool
 	FindStoredRows(ctx context.Context, rows *block.Block, query tier.RowQuery) ([]uint32, error)
 	RecordUntimedResend(ctx context.Context, rows *block.Block, times model.TimeRange, lastEpoch model.EpochNumber) error
 	CanHaveRestoredRows(tenant string, signal model.Signal, times model.TimeRange) bool

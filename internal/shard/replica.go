@@ -24,7 +24,7 @@ const applyTimeout = 2 * time.Second
 // replicatedLog is the part of a Raft group that a replica uses. The model test implements it with injected faults.
 type replicatedLog interface {
 	propose(data []byte, local any, maxDelay time.Duration) (proposal, error)
-	ReadEntries(after, through uint64, visit func(index uint64, data []byte) error) error
+	ReadEntries(after, through uint64, visit func(index, term uint64, data []byte) error) error
 	Compact(index uint64, snapshot []byte)
 	Status() consensus.Status
 	ConfirmLeadership(ctx context.Context) error
@@ -54,6 +54,9 @@ type replica struct {
 	mutex    sync.Mutex // Taken before memtable.mutex.
 	isClosed bool
 	base     *Table // At the index through which the log is flushed and released. Immutable.
+	// The log keeps the released entries of logged flushes. pendingSnapshots has the releases after logStart, oldest first.
+	logStart         logSnapshot
+	pendingSnapshots []logSnapshot
 	// checkpoint is the table at a recent cut on a leader, or nil. It spares a read most of headers. Immutable.
 	checkpoint *Table
 	table      *Table              // At the applied index, but with the services and origins of an earlier one.
@@ -145,6 +148,9 @@ func (r *replica) Restore(index uint64, snapshot []byte) {
 		panic(fmt.Errorf("restore shard=%d at index=%d: unsupported snapshot: %w", r.shard, index, err))
 	}
 	r.reset(history.Base)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.logStart, r.pendingSnapshots = logSnapshot{index, snapshot}, nil
 }
 
 // OnLeadershipChange implements consensus.StateMachine.
@@ -297,8 +303,10 @@ func countRecordsThrough(records []batchindex.Record, through uint64) int {
 	return sort.Search(len(records), func(index int) bool { return records[index].LogIndex > through })
 }
 
-// release discards the memory and the log of the applied entries up to flushedIndex, whose flush has committed.
+// release discards the memory of the applied entries up to flushedIndex, whose flush has committed, and permits the
+// compaction of their log.
 func (r *replica) release(flushedIndex uint64) {
+	defer r.compactLog()
 	history, err := r.getHistory(flushedIndex)
 	if err != nil {
 		return // A Raft snapshot has replaced the state with a newer one.
@@ -312,7 +320,7 @@ func (r *replica) release(flushedIndex uint64) {
 		return
 	}
 	r.memtable.release(flushedIndex)
-	r.log.Compact(flushedIndex, snapshot)
+	r.pendingSnapshots = append(r.pendingSnapshots, logSnapshot{flushedIndex, snapshot})
 	r.base, r.baseUsage = base, usage
 	clear(r.lastDeclarations)
 	if r.checkpoint != nil && r.checkpoint.Index <= flushedIndex {

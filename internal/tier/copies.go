@@ -3,6 +3,7 @@ package tier
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -114,6 +115,21 @@ func (s *Store) readCopy(ctx context.Context, location catalog.Location, offset,
 	default:
 		return s.readDiskCopy(ctx, readMethod, location, offset, length)
 	}
+}
+
+// HasReadableCopy reports whether the first byte of some copy of entry can be read. A node refuses the read of a file that
+// has failed its verification.
+func (s *Store) HasReadableCopy(ctx context.Context, entry *catalog.Part) bool {
+	isReadable := func(location catalog.Location) bool {
+		_, err := s.readCopy(ctx, location, 0, 1)
+		return err == nil
+	}
+	return slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
+		return s.IsLocal(location) && isReadable(location)
+	}) || slices.ContainsFunc(entry.Locations, func(location catalog.Location) bool {
+		node := s.Catalog.State().GetNode(location.Node)
+		return (location.IsObject() || node != nil && node.Up && !s.IsLocal(location)) && isReadable(location)
+	})
 }
 
 // readDiskCopy is readCopy for a hot or warm copy. method is readMethod or readDamagedMethod.

@@ -35,13 +35,26 @@ var errReservationFailed = errors.New("reserve copies")
 // says. If two disks cannot take the data, it becomes an object.
 // The caller must commit the locations within catalog.ReservationLifetime, or should Abandon them.
 func (s *Store) Put(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error) {
-	return s.put(ctx, part.File{Data: data, Checksum: xxh3.Hash(data)}, tier)
+	return s.put(ctx, part.File{Data: data, Checksum: xxh3.Hash(data)}, s.newRequestWithoutObject(tier, nil))
 }
 
 // PutPart stores an encoded part like Put, and returns its manifest entry.
 func (s *Store) PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
-	locations, err := s.put(ctx, file, tier)
+	locations, err := s.put(ctx, file, s.newRequestWithoutObject(tier, nil))
 	return describeFile(file, locations), err
+}
+
+// PutLoggedFlush is PutPart for a hot part whose entries its shard can keep in the log. If a third file is required, the
+// log takes its place, and the result has catalog.Part.IsInLog.
+func (s *Store) PutLoggedFlush(ctx context.Context, file part.File) (catalog.Part, error) {
+	if s.Bucket.GetThirdFilePolicy() != bucket.RequiredThirdFile {
+		return s.PutPart(ctx, file, model.Hot)
+	}
+	locations, err := s.put(ctx, file,
+		placer.Request{Tier: model.Hot, Count: placer.MinFileCount, MaxLoad: disk.FullFraction})
+	entry := describeFile(file, locations)
+	entry.IsInLog = !entry.HasObject()
+	return entry, err
 }
 
 // PutMergeOutput is PutPart, but also writes the object of a hot or warm part. If the upload fails or exceeds
@@ -55,7 +68,7 @@ func (s *Store) PutMergeOutput(
 	if uploadTimeout > 0 && !s.Bucket.IsSlowOrFailing() && (tier == model.Cold || s.Bucket.IsWriteThrough()) {
 		locations, err = s.putThrough(ctx, file, tier, uploadTimeout)
 	} else {
-		locations, err = s.put(ctx, file, min(tier, model.Warm))
+		locations, err = s.put(ctx, file, s.newRequestWithoutObject(min(tier, model.Warm), nil))
 	}
 	if err != nil && s.Bucket.Client == nil && ctx.Err() == nil {
 		locations, err = s.putFiles(ctx, file,
@@ -64,9 +77,9 @@ func (s *Store) PutMergeOutput(
 	return describeFile(file, locations), err
 }
 
-func (s *Store) put(ctx context.Context, file part.File, tier model.Tier) ([]catalog.Location, error) {
-	if tier != model.Cold {
-		locations, err := s.putFilesWithoutObject(ctx, file, tier, nil)
+func (s *Store) put(ctx context.Context, file part.File, request placer.Request) ([]catalog.Location, error) {
+	if tier := request.Tier; tier != model.Cold {
+		locations, err := s.putFiles(ctx, file, request)
 		if err == nil || s.Bucket.Client == nil || ctx.Err() != nil || errors.Is(err, errReservationFailed) {
 			return locations, err
 		}
@@ -102,7 +115,7 @@ func (s *Store) putThrough(
 	}
 	if uploadError != nil {
 		s.Logger.Warn("storing a part only on disks until its upload succeeds", "error", uploadError)
-		return s.putFilesWithoutObject(ctx, file, min(tier, model.Warm), files)
+		return s.putFiles(ctx, file, s.newRequestWithoutObject(min(tier, model.Warm), files))
 	}
 	return append(files, objects...), nil
 }
@@ -114,13 +127,11 @@ func (s *Store) putObject(ctx context.Context, file part.File) ([]catalog.Locati
 	return locations, err
 }
 
-// putFilesWithoutObject completes keptFiles.
-func (s *Store) putFilesWithoutObject(
-	ctx context.Context, file part.File, tier model.Tier, keptFiles []catalog.Location,
-) ([]catalog.Location, error) {
+// newRequestWithoutObject returns the request that completes keptFiles.
+func (s *Store) newRequestWithoutObject(tier model.Tier, keptFiles []catalog.Location) placer.Request {
 	request := placer.Request{Tier: tier, Kept: keptFiles, Count: placer.MinFileCount, MaxLoad: disk.FullFraction}
 	request.OptionalCount, request.IsOptionalSpare = 1, s.Bucket.GetThirdFilePolicy() == bucket.SpareThirdFile
-	return s.putFiles(ctx, file, request)
+	return request
 }
 
 // putFiles replaces each node that fails by another one. It returns request.kept and the new files, or abandons both.

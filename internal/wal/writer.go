@@ -9,7 +9,7 @@ import (
 
 const (
 	writeRetryInterval     = 100 * time.Millisecond
-	maxSpareSegments       = 8
+	maxSpareSegments       = 32
 	maxRetainedBufferBytes = 32 << 20
 
 	minBatchesPerPreallocation = 8

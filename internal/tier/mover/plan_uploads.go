@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
+	"github.com/epochstore/epochstore/internal/tier/disk"
 	"github.com/epochstore/epochstore/internal/tier/placer"
 )
 
@@ -19,32 +20,49 @@ const (
 	uploadProbePolls  = 10
 	// An older part, or any while the cluster catches up, gets its third file within Options.RebalanceBytesPerSecond.
 	maxUrgentThirdFileAge = time.Hour
+	// maxLogRetention limits the time for which a log takes the place of a third file, and thereby the size of the log.
+	maxLogRetention = 2 * time.Minute
 )
+
+// canAwaitMergeInLog reports whether entry is a logged flush whose merge is due within maxLogRetention, and not overdue.
+// An erasure waits for the truncation of the logs.
+func (p *pass) canAwaitMergeInLog(entry *catalog.Part, hasRunningErasure bool) bool {
+	delay := p.options.MergeDelay
+	return entry.IsInLog && entry.IsLive() && delay < maxLogRetention && !hasRunningErasure &&
+		p.leaseTime-entry.CreatedAt < min(overdueMergeDelays*delay, maxLogRetention)
+}
 
 // planThirdFiles gives the parts without an object a third file, from the newest. It leaves a part to its upload while
 // uploads succeed, or else an upgrade would copy all parts.
 func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
 	unplacedCount, isBusy, isSpare := 0, p.isCatchingUp(), p.thirdFilePolicy == bucket.SpareThirdFile
 	canUpload := p.bucket.IsWriteThrough() && p.uploadFailure.count == 0
+	hasRunningErasure := slices.ContainsFunc(p.Catalog.State().ListErasures(), func(erasure catalog.Erasure) bool {
+		return erasure.IsRunning()
+	})
 	for _, entry := range slices.Backward(diskParts) {
-		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && canUpload) {
+		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && canUpload) ||
+			p.canAwaitMergeInLog(entry, hasRunningErasure) {
 			continue
 		}
 		files, cause := p.classifyFiles(entry), reasonRepair
-		if isSpare || isBusy || p.leaseTime-entry.CreatedAt > maxUrgentThirdFileAge {
+		maxLoad, isOptional := placer.EvictionFraction+placer.OutageMarginFraction, isSpare && !entry.IsInLog
+		if entry.IsInLog { // The logs of its shard grow until it has the file.
+			maxLoad = disk.FullFraction
+		} else if isSpare || isBusy || p.leaseTime-entry.CreatedAt > maxUrgentThirdFileAge {
 			cause = reasonRefill
 		}
 		if files.durableCount != placer.MinFileCount || files.drainingCount > 0 {
 			continue
 		}
-		if !isSpare {
+		if !isOptional {
 			p.backlogBytes[cause] += entry.SizeBytes
 		}
 		if unplacedCount >= maxUnplacedRefills {
 			continue
 		}
-		request := p.newRequest(entry, entry.GetTier(), placer.EvictionFraction+placer.OutageMarginFraction)
-		request.Kept, request.OptionalCount = files.listRetained(), 1
+		request := p.newRequest(entry, entry.GetTier(), maxLoad)
+		request.Kept, request.OptionalCount, request.IsOptionalSpare = files.listRetained(), 1, isOptional
 		plannedMove := p.completeRequest(entry, request)
 		if plannedMove == nil || len(plannedMove.Targets) == 0 || !p.startMove(cause, plannedMove) {
 			unplacedCount++
