@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - An intact file is removed from a part only when all remaining files have just been verified and, if their number
-//     falls, the object too.
+//     falls, the object has been found. The last file is removed only after the whole object has been verified.
 //   - A file or object is deleted only when the catalog has marked it obsolete or no longer knows it.
 //
 // # Jobs

@@ -102,12 +102,12 @@ func (m *Mover) movePart(ctx context.Context, request move) error {
 	return err
 }
 
-// verifyKeptCopies reads the copies that take the place of those that a move removes.
+// verifyKeptCopies checks the copies that take the place of those that a move removes.
 func (m *Mover) verifyKeptCopies(ctx context.Context, request move) (err error) {
 	for _, location := range request.Kept {
 		switch {
 		case location.IsObject() && request.reliesOnObject():
-			err = m.verifyOrRestoreObject(ctx, request.Part)
+			err = m.verifyOrRestoreObject(ctx, request.Part, len(request.Kept)+len(request.Targets) > 1)
 		case !location.IsObject() && request.removesCopies():
 			err = m.store.VerifyCopy(ctx, request.Part, location)
 		}

@@ -16,13 +16,20 @@ func isObjectDamage(err error) bool {
 	return model.HasCode(err, model.CodeCorrupt) || errors.Is(err, objstore.ErrMissing)
 }
 
-// verifyOrRestoreObject returns nil once it has read all of the object of entry with the right checksum.
-func (m *Mover) verifyOrRestoreObject(ctx context.Context, entry *catalog.Part) error {
+// verifyOrRestoreObject returns nil once it has read all of the object of entry with the right checksum. With
+// keepsFile, it is enough that the object has its size.
+func (m *Mover) verifyOrRestoreObject(ctx context.Context, entry *catalog.Part, keepsFile bool) error {
 	// An object at another location than the cluster's is no substitute for a file.
 	if err := m.bucket.ConfirmLocation(ctx, true); err != nil {
 		return err
 	}
-	err := m.bucket.Client.Verify(ctx, bucket.GetObjectKey(bucket.GetObjectID(entry)), entry.SizeBytes, entry.Checksum)
+	key := bucket.GetObjectKey(bucket.GetObjectID(entry))
+	if keepsFile {
+		if exists, err := m.bucket.Client.HasObject(ctx, key, entry.SizeBytes); exists || err != nil {
+			return err
+		}
+	}
+	err := m.bucket.Client.Verify(ctx, key, entry.SizeBytes, entry.Checksum)
 	if isObjectDamage(err) {
 		return m.restoreObject(ctx, entry, err)
 	}

@@ -250,7 +250,9 @@ func TestDamagedObjectIsRestoredBeforeAFileIsDropped(t *testing.T) {
 			c.createRewrittenParts(1)
 			c.waitForAllParts("the part is uploaded", hasFinalCopies)
 			for _, tier := range []model.Tier{model.Warm, model.Cold} {
-				requireSuccess(t, damage(c.getObjectPath(c.listLiveParts()[0])))
+				if name != "corrupt" || tier == model.Cold { // A move that keeps a file checks only the object's size.
+					requireSuccess(t, damage(c.getObjectPath(c.listLiveParts()[0])))
+				}
 				c.advanceTime(8 * day)
 				c.waitForAllParts("the part is in the next tier", func(entry *catalog.Part) bool {
 					return entry.GetTier() == tier && hasFinalCopies(entry)
