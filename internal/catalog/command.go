@@ -188,11 +188,14 @@ type FlushCommand struct {
 	BatchIndexes []Part
 	// Replaces is an earlier part of Log with Part.IsInLog, or zero. It needs model.Version070.
 	Replaces model.PartID `cbor:",omitempty"`
+	// Term is that of a leader that has Log as committed, or zero. It lets a recovery keep the entries of logged flushes,
+	// and needs model.Version070.
+	Term uint64 `cbor:",omitempty"`
 }
 
 // needsVersion070 can be called on nil.
 func (f *FlushCommand) needsVersion070() bool {
-	return f != nil && (f.Replaces != 0 || f.Part != nil && f.Part.IsInLog)
+	return f != nil && (f.Replaces != 0 || f.Term != 0 || f.Part != nil && f.Part.IsInLog)
 }
 
 // RewriteCommand replaces live parts from the next epoch on. Without outputs, it deletes their rows.

@@ -52,7 +52,9 @@ func (s *State) GetReleasedIndex(shard model.ShardID) uint64 {
 // keepsLog reports whether part is a logged flush whose entries r leaves in the log.
 func (r *RecoverCommand) keepsLog(part *Part) bool {
 	return part.IsInLog && r.CompactedIndexes[part.Log.Shard] <= part.Log.After &&
-		!slices.ContainsFunc(r.Shards, func(shard ShardRecovery) bool { return shard.Shard == part.Log.Shard })
+		!slices.ContainsFunc(r.Shards, func(shard ShardRecovery) bool {
+			return shard.Shard == part.Log.Shard && shard.LastIndex == 0
+		})
 }
 
 // releaseLostLogs clears Part.IsInLog where command can have given up the entries.

@@ -144,7 +144,7 @@ func (c *contents) commitFlush(command *FlushCommand) error {
 	if err := c.validateOutputs(append([]Part{*command.Part}, command.BatchIndexes...)...); err != nil {
 		return err
 	}
-	shard.FlushedIndex = log.Through
+	shard.FlushedIndex, shard.FlushedTerm = log.Through, command.Term
 	c.shards[log.Shard] = &shard
 	command.Part.Log, command.Part.HasCommitEpochs = log, true
 	command.Part.FirstRowEpoch = c.findFirstEpoch(log.Shard, log.After+1)

@@ -24,8 +24,8 @@ type RecoverCommand struct {
 	// IsCatalogRecovered marks the first command after a recovery of the catalog's own group.
 	IsCatalogRecovered bool            `cbor:",omitempty"`
 	Shards             []ShardRecovery `cbor:",omitempty"`
-	// CompactedIndexes has the index through which a replica has discarded the log of a shard. Above the shard's
-	// FlushedIndex, the catalog has lost the commit of a flush, and above its released index that of a merge or a move.
+	// CompactedIndexes has the index through which a replica has discarded the log of a shard, or a payload is lost.
+	// Above the shard's FlushedIndex, the catalog has lost the commit of a flush. Up to that, logged flushes lose their log.
 	CompactedIndexes map[model.ShardID]uint64 `cbor:",omitempty"`
 	// DeletedObjects are those that Nodes have deleted after commands that the catalog has lost.
 	DeletedObjects []model.CopyID `cbor:",omitempty"`
@@ -226,8 +226,9 @@ func (c *contents) applyRecovery(command *RecoverCommand) error {
 func (c *contents) recoverShards(command *RecoverCommand) *Epoch {
 	previous := c.getNewestEpoch()
 	for id, index := range command.CompactedIndexes {
-		shard := *c.shards[id]
-		shard.FlushedIndex, c.shards[id] = max(shard.FlushedIndex, index), &shard
+		if shard := *c.shards[id]; index > shard.FlushedIndex {
+			shard.FlushedIndex, shard.FlushedTerm, c.shards[id] = index, 0, &shard
+		}
 	}
 	for _, log := range command.Shards {
 		shard := *c.shards[log.Shard]
@@ -236,7 +237,7 @@ func (c *contents) recoverShards(command *RecoverCommand) *Epoch {
 			LeaseTime: c.LeaseTime,
 		}
 		if log.LastIndex == 0 {
-			shard.FlushedIndex = shard.Recovery.Index
+			shard.FlushedIndex, shard.FlushedTerm = shard.Recovery.Index, 0
 		}
 		c.shards[log.Shard] = &shard
 	}

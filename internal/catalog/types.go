@@ -70,6 +70,8 @@ type Shard struct {
 	ReportedTerm uint64        `cbor:",omitempty"`
 	FlushedIndex uint64        // The entries up to this index are in committed parts.
 	Recovery     RecoveryPoint `cbor:",omitzero"`
+	// FlushedTerm is the FlushCommand.Term of FlushedIndex, or zero.
+	FlushedTerm uint64 `cbor:",omitempty"`
 	// TenantHashes has the tenants of the unflushed entries up to TenantHashesIndex.
 	TenantHashes      TenantHashes `cbor:",omitempty"`
 	TenantHashesIndex uint64       `cbor:",omitempty"`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -33,6 +34,29 @@ type ReplicaSummary struct {
 	Voters [2][]model.Peer
 	// HeaderOnly has the entries without their payload, in ascending order.
 	HeaderOnly []IndexRange `cbor:",omitempty"`
+	TermStarts []TermStart  `cbor:",omitempty"` // Of the last terms of the log, in ascending order.
+}
+
+// TermStart is the first known entry of a term.
+type TermStart = entryID
+
+// getTerm returns the term of the entry at index, or zero if that is unknown.
+func (s *ReplicaSummary) getTerm(index uint64) uint64 {
+	for _, start := range slices.Backward(s.TermStarts) {
+		if start.Index <= index && index <= s.LastIndex {
+			return start.Term
+		}
+	}
+	return 0
+}
+
+// HasPayload reports whether the replica has the whole entry at index, which is committed in the log of other, unless it
+// has compacted that.
+func (s *ReplicaSummary) HasPayload(other *ReplicaSummary, index uint64) bool {
+	next := sort.Search(len(s.HeaderOnly), func(offset int) bool { return s.HeaderOnly[offset].Last >= index })
+	term := s.getTerm(index)
+	return (index <= s.CommitIndex || term != 0 && term == other.getTerm(index)) &&
+		(next == len(s.HeaderOnly) || index < s.HeaderOnly[next].First)
 }
 
 // Recovery restarts a group that has lost its majority. It commits all entries of the local log.
@@ -65,7 +89,7 @@ func (h *Host) SummarizeReplicas(ctx context.Context) (map[GroupID]ReplicaSummar
 						r.store.getMembership(state.Commit).listPeers(false), latest.listPeers(false),
 					},
 					IsRolledBack: h.awaitsVerification(id) || h.mayHaveForgotten(id),
-					HeaderOnly:   r.store.listHeaderOnlyRanges(),
+					HeaderOnly:   r.store.listHeaderOnlyRanges(), TermStarts: r.store.listTermStarts(lastEntry.Index),
 				}
 			}
 		}

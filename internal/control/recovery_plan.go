@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sort"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
@@ -207,26 +206,20 @@ func (p *recoveryPlanner) getSealedIndex(shard *catalog.Shard, log consensus.Rep
 	return min(cut, log.LastIndex)
 }
 
-// hasLostPayloads reports whether the most recent log has a header-only entry after flushedIndex whose payload no
-// surviving voter has.
-func (p *recoveryPlanner) hasLostPayloads(found survivors, flushedIndex uint64) bool {
-	hasPayload := func(voter model.Peer, index uint64) bool {
-		log := p.inventories[voter.ID].Replicas[found.recovery.Group]
-		matchIndex := log.CommitIndex
-		if log.LastTerm == found.newest.LastTerm { // Both logs are prefixes of that leader's.
-			matchIndex = log.LastIndex
-		}
-		next := sort.Search(len(log.HeaderOnly), func(offset int) bool { return log.HeaderOnly[offset].Last >= index })
-		return index <= matchIndex && (next == len(log.HeaderOnly) || index < log.HeaderOnly[next].First)
-	}
-	for _, missing := range found.newest.HeaderOnly {
-		for index := max(missing.First, flushedIndex+1); index <= missing.Last; index++ {
-			if !slices.ContainsFunc(found.newest.Voters[1], func(voter model.Peer) bool { return hasPayload(voter, index) }) {
-				return true
+// findLastLostPayload returns the last header-only entry of the most recent log whose payload no surviving voter has,
+// or zero.
+func (p *recoveryPlanner) findLastLostPayload(found survivors) uint64 {
+	for _, missing := range slices.Backward(found.newest.HeaderOnly) {
+		for index := missing.Last; index >= max(missing.First, found.compactedIndex+1); index-- {
+			if !slices.ContainsFunc(found.newest.Voters[1], func(voter model.Peer) bool {
+				log := p.inventories[voter.ID].Replicas[found.recovery.Group]
+				return log.HasPayload(&found.newest, index)
+			}) {
+				return index
 			}
 		}
 	}
-	return false
+	return 0
 }
 
 func (p *recoveryPlanner) planShard(shard *catalog.Shard, plan *recoveryPlan) error {
@@ -247,15 +240,20 @@ func (p *recoveryPlanner) planShard(shard *catalog.Shard, plan *recoveryPlan) er
 		}
 	}
 	commitIndex := max(found.commitIndex, p.getSealedIndex(shard, found.newest))
+	if shard.FlushedTerm != 0 && found.newest.LastTerm >= shard.FlushedTerm { // As in getSealedIndex.
+		commitIndex = max(commitIndex, min(shard.FlushedIndex, found.newest.LastIndex))
+	}
 	log := catalog.ShardRecovery{Shard: shard.ID, CommitIndex: commitIndex, LastIndex: found.newest.LastIndex}
 	source := p.inventories[found.recovery.Source.ID]
 	watermarks := source.Watermarks[shard.ID]
 	// The uncommitted entries of a log can differ from the flushed ones at their indexes.
 	if commitIndex < max(shard.FlushedIndex, 1) {
 		log, found.recovery.UsesSnapshot = catalog.ShardRecovery{Shard: shard.ID}, true
-	} else if p.hasLostPayloads(found, max(shard.FlushedIndex, found.compactedIndex)) {
+	} else if lostIndex := p.findLastLostPayload(found); lostIndex > shard.FlushedIndex {
 		log = catalog.ShardRecovery{Shard: shard.ID, DiscardedIndex: found.newest.LastIndex}
 		found.recovery.UsesSnapshot, watermarks = true, source.WatermarksWithoutLog[shard.ID]
+	} else if lostIndex > p.state.GetReleasedIndex(shard.ID) {
+		plan.command.CompactedIndexes[shard.ID] = lostIndex
 	}
 	log.Watermarks = watermarks
 	if found.recovery.Source.ID == 0 {

@@ -193,6 +193,10 @@ func TestRecoveryKeepsALogOnlyIfTheSurvivorsHaveItsPayloads(t *testing.T) {
 		}} {
 			survivor := newInventory(state, id, log)
 			log.Voters = [2][]model.Peer{voters, voters}
+			log.TermStarts = []consensus.TermStart{{Term: reportedTerm - 1, Index: 1}}
+			if log.LastTerm == reportedTerm {
+				log.TermStarts = append(log.TermStarts, consensus.TermStart{Term: reportedTerm, Index: 20})
+			}
 			survivor.Replicas[GetShardGroup(0)] = log
 			survivor.WatermarksWithoutLog = map[model.ShardID]map[string]int64{0: {"tenant": watermarkWithoutLog}}
 			inventories[id] = survivor
@@ -209,6 +213,30 @@ func TestRecoveryKeepsALogOnlyIfTheSurvivorsHaveItsPayloads(t *testing.T) {
 		if hasLog := !plan.shards[0].UsesSnapshot; hasLog != testCase.expectedLog || hasGap == hasLog ||
 			shard.Recovery.Index <= lastIndex || (shard.FlushedIndex == shard.Recovery.Index) == hasLog {
 			t.Errorf("%s: has_log=%t, losses=%v, shard=%+v", name, hasLog, losses, shard)
+		}
+	}
+}
+
+// After a power loss, no survivor need know that the last flushed entry is committed.
+func TestRecoveryKeepsALogThatEndsInTheTermOfTheFlush(t *testing.T) {
+	for lastTerm, expectedLog := range map[uint64]bool{reportedTerm: true, reportedTerm - 1: false} {
+		state := newRecoveryState(t)
+		apply := func(command catalog.Command) catalog.Result {
+			return state.Apply(state.GetIndex()+1, catalog.EncodeCommand(command))
+		}
+		files := apply(catalog.Command{Reserve: &catalog.ReserveCommand{Locations: []catalog.Location{{Node: 2}, {Node: 3}}}})
+		apply(catalog.Command{Flush: &catalog.FlushCommand{
+			Log: model.LogRange{Through: 10}, Term: reportedTerm, Part: &catalog.Part{Locations: files.Locations, IsInLog: true},
+		}})
+		log := consensus.ReplicaSummary{CommitIndex: 9, LastTerm: lastTerm, LastIndex: 10}
+		planner := recoveryPlanner{
+			state: state, lostNodes: []model.NodeID{2, 3}, inventories: map[model.NodeID]inventory{1: newInventory(state, 1, log)},
+		}
+		plan, err := planner.buildPlan()
+		requireSuccess(t, err)
+		if effects := plan.state.PreviewRecovery(&plan.command); plan.shards[0].UsesSnapshot == expectedLog ||
+			effects.LosesReadableParts == expectedLog {
+			t.Errorf("last_term=%d: shard=%+v and effects=%+v", lastTerm, plan.shards[0], effects)
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (r *replica) flushRange(ctx context.Context, logRange model.LogRange, maxFi
 	if err != nil || len(history.Headers) == 0 && !r.isAwaitedByRestorePoint(logRange.After) || history.Base == nil {
 		return err
 	}
-	command := catalog.FlushCommand{Log: logRange, Part: &catalog.Part{}}
+	command := catalog.FlushCommand{Log: logRange, Part: &catalog.Part{}, Term: r.getFlushTerm()}
 	indexFiles, err := r.manager.batchIndex.BuildFiles(ctx, records)
 	if err != nil {
 		return fmt.Errorf("flush shard=%d: %w", r.shard, err)
@@ -143,6 +143,19 @@ func (r *replica) flushRange(ctx context.Context, logRange model.LogRange, maxFi
 	r.manager.metrics.flushSeconds.Observe(time.Since(startedAt).Seconds())
 	r.manager.metrics.flushedBytes.Add(float64(command.Part.SizeBytes))
 	return nil
+}
+
+// getFlushTerm returns catalog.FlushCommand.Term for applied entries.
+func (r *replica) getFlushTerm() uint64 {
+	if r.manager.options.Catalog.State().GetClusterVersion() < model.Version070 {
+		return 0
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader != nil {
+		return r.leader.term
+	}
+	return r.log.Status().Term
 }
 
 // isAwaitedByRestorePoint reports whether a backup needs the flush of some entries after flushedIndex, even if they

@@ -33,6 +33,8 @@ type flushedCluster struct {
 	*simtest.Cluster
 	t          *testing.T
 	batchCount uint64
+	// endsSnapshots is set by a recovery that has restarted groups, because the rebooted disks were not yet verified.
+	endsSnapshots bool
 }
 
 func startFlushedCluster(t *testing.T, mergeDelay time.Duration) *flushedCluster {
@@ -161,7 +163,7 @@ func TestFlushWhoseFilesFailIsRepeatedFromTheLog(t *testing.T) {
 			waittest.WaitForSuccess(c.t, time.Minute, func() error {
 				recovery, err := c.Client.Recover(c.t.Context(),
 					client.RecoveryRequest{Nodes: []string{files[0].node.Name, files[1].node.Name}, AcceptLoss: true})
-				if err == nil && (recovery.EndsSnapshots || len(recovery.Gaps) > 0) {
+				if c.endsSnapshots = c.endsSnapshots || recovery.EndsSnapshots; recovery.LostPartRows > 0 {
 					c.t.Fatalf("recovery=%+v, expected no loss", recovery)
 				}
 				return err
@@ -174,11 +176,15 @@ func TestFlushWhoseFilesFailIsRepeatedFromTheLog(t *testing.T) {
 				files, snapshot := c.findOnlyFlush(), c.pinSnapshot()
 				c.flushBatch() // The log must outlast the release of a later flush.
 				inject(c, files)
-				c.expectRows(snapshot, 1)
+				snapshotBatchCount := uint64(1)
+				if c.endsSnapshots {
+					snapshot, snapshotBatchCount = c.pinSnapshot(), 2
+				}
+				c.expectRows(snapshot, snapshotBatchCount)
 				c.expectRows("", 2)
 				c.flushBatch()
 				requireSuccess(t, c.Client.Compact(t.Context()))
-				c.expectRows(snapshot, 1)
+				c.expectRows(snapshot, snapshotBatchCount)
 				c.expectRows("", 3)
 			})
 		})
