@@ -92,8 +92,10 @@ func (c *Client) HasObject(ctx context.Context, key string, minSizeBytes int64) 
 		hasResponse = !isCertificateError(err)
 		exists = err == nil || (isTruncated && minSizeBytes == 0)
 		if err == nil {
-			_, _ = body.Read(make([]byte, 1)) // The connection is reused only after the end of the body.
-			_ = body.Close()
+			defer func() { _ = body.Close() }()
+			_, err = io.ReadFull(body, make([]byte, 1)) // A store that sends only headers is failing.
+			exists = err == nil
+			return err
 		} else if !isTruncated && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
 			return err
 		}
