@@ -17,7 +17,7 @@ const (
 // The range of versions at which this build can run.
 const (
 	MinClusterVersion = Version060
-	MaxClusterVersion = Version070
+	MaxClusterVersion = Version070 + versionLead
 )
 
 // CheckSupported returns an error if v is above MaxClusterVersion.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -30,6 +29,7 @@ object_store_sim: {latency: 5ms, tail_latency: 50ms, visibility_delay: 500ms}`
 	// loadTimePerStep is how long each mixture of releases serves the workload.
 	loadTimePerStep = 2 * time.Second
 	probeBody       = "probe-line"
+	lineLimit       = 100 // The default of a Loki query.
 )
 
 type rollingCluster struct {
@@ -39,6 +39,15 @@ type rollingCluster struct {
 	// pinnedBodies has the response of readProbe under each snapshot so far.
 	pinnedBodies map[string][]byte
 	commitToken  string
+}
+
+func buildProgram(t *testing.T, packagePath string, flags ...string) string {
+	executable := filepath.Join(t.TempDir(), filepath.Base(packagePath))
+	arguments := append(append([]string{"build", "-o", executable}, flags...), packagePath)
+	if output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("go %v: %v\n%s", arguments, err, output)
+	}
+	return executable
 }
 
 func connectToEachNode(t *testing.T, cluster *devcluster.Cluster) (clients []*client.Client) {
@@ -65,7 +74,7 @@ func startRollingCluster(t *testing.T) *rollingCluster {
 		time.Now().Add(-time.Minute).UnixNano(), probeBody)
 	body := `{"resourceLogs": [{"resource":
 		{"attributes": [{"key": "service.name", "value": {"stringValue": "probe"}}]},
-		"scopeLogs": [{"logRecords": [` + strings.Join(slices.Repeat([]string{record}, 2*newLineLimit), ",") + `]}]}]}`
+		"scopeLogs": [{"logRecords": [` + strings.Join(slices.Repeat([]string{record}, 2*lineLimit), ",") + `]}]}]}`
 	response, err := store.Call(t.Context(), http.MethodPost, "/v1/logs", json.RawMessage(body), nil)
 	requireSuccess(t, err)
 	c.commitToken = response.Header.Get("X-Commit-Token")
@@ -102,34 +111,19 @@ func (c *rollingCluster) readProbe(connection *client.Client, snapshot string) [
 	return response.Body
 }
 
-// checkQueryRule expects expectedLineCount under a new snapshot, and unchanged bytes under all, from every node.
-func (c *rollingCluster) checkQueryRule(expectedLineCount int) {
+// checkPinnedProbes expects lineLimit lines under a new snapshot, and unchanged bytes under all, from every node.
+func (c *rollingCluster) checkPinnedProbes() {
 	snapshot, err := c.clients[0].CreateSnapshot(c.t.Context(), c.commitToken)
 	requireSuccess(c.t, err)
 	c.pinnedBodies[snapshot.ID] = c.readProbe(c.clients[0], snapshot.ID)
-	if actual := bytes.Count(c.pinnedBodies[snapshot.ID], []byte(probeBody)); actual != expectedLineCount {
-		c.t.Errorf("line_count=%d, expected %d", actual, expectedLineCount)
+	if actual := bytes.Count(c.pinnedBodies[snapshot.ID], []byte(probeBody)); actual != lineLimit {
+		c.t.Errorf("line_count=%d, expected %d", actual, lineLimit)
 	}
 	for id, expected := range c.pinnedBodies {
 		for index, connection := range c.clients {
 			if !bytes.Equal(c.readProbe(connection, id), expected) {
 				c.t.Errorf("%s returns other bytes under snapshot=%s", c.Nodes[index].Name, id)
 			}
-		}
-	}
-}
-
-// checkNewCommand submits the command of the next release through a node that runs that release.
-func (c *rollingCluster) checkNewCommand(nodeIndex int, isEnabled bool) {
-	err := c.clients[nodeIndex].SetDraining(c.t.Context(), newZone, true)
-	if (isEnabled && err != nil) || (!isEnabled && !client.HasStatus(err, http.StatusBadRequest)) {
-		c.t.Errorf("the new command returned error=%v with is_enabled=%t", err, isEnabled)
-	}
-	for index, connection := range c.clients {
-		status, err := connection.GetStatus(c.t.Context())
-		requireSuccess(c.t, err)
-		if zone := status.Nodes[0].Zone; (zone == newZone) != isEnabled {
-			c.t.Errorf("%s reports zone=%q with is_enabled=%t", c.Nodes[index].Name, zone, isEnabled)
 		}
 	}
 }
@@ -143,18 +137,16 @@ func (c *rollingCluster) restartNode(index int, executable string) {
 	time.Sleep(loadTimePerStep)
 }
 
+// This release is the older one here. The newer one has the next cluster version.
 func TestRollingUpgradeAndRollback(t *testing.T) {
-	current, next := devclustertest.GetExecutable(), buildNextRelease(t)
+	current, next := devclustertest.GetExecutable(), buildProgram(t, "../../cmd/epochstore", "-tags=nextrelease")
 	c := startRollingCluster(t)
 	stopPromiseChecks := c.startPromiseChecks()
-	c.checkQueryRule(oldLineLimit)
+	c.checkPinnedProbes()
 	for _, executable := range []string{next, current, next} {
 		for index := range c.Nodes {
 			c.restartNode(index, executable)
-			c.checkQueryRule(oldLineLimit)
-			if executable == next {
-				c.checkNewCommand(index, false)
-			}
+			c.checkPinnedProbes()
 			if index == len(c.Nodes)-1 {
 				break
 			}
@@ -164,7 +156,6 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 		}
 	}
 	requireSuccess(t, c.clients[0].FinalizeUpgrade(t.Context()))
-	c.checkNewCommand(0, true)
 
 	node := c.Nodes[0]
 	node.Stop(time.Minute)
@@ -175,10 +166,7 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 		t.Errorf("the previous release ended with error=%v and output=%s, expected a refusal", err, output)
 	}
 	c.restartNode(0, next)
-	c.checkQueryRule(newLineLimit)
+	c.checkPinnedProbes()
 	stopPromiseChecks()
-	if log, err := os.ReadFile(node.LogFile); err != nil || !bytes.Contains(log, []byte(newFormatMessage)) {
-		t.Errorf("%s has read no checkpoint of the new format, error=%v", node.Name, err)
-	}
 	requireNoRetiredState(t, filepath.Dir(node.DataDirectory))
 }

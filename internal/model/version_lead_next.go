@@ -1,0 +1,5 @@
+//go:build nextrelease
+
+package model
+
+const versionLead = 1
