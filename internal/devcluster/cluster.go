@@ -48,7 +48,9 @@ type Options struct {
 	NodeCount  int    // 3 to 100. Default: that of the existing cluster, or DefaultNodeCount.
 	ShardCount int    // Applies to a new cluster. Default: the server's.
 	// BasePort is the first node's HTTP port. Default: that of the existing cluster, or a free range of ports.
-	BasePort      int
+	BasePort int
+	// Host is the loopback IP of a new cluster. Default: 127.0.0.1, which the certificate of WriteKeyPair needs.
+	Host          string
 	ConfigFile    string   // Default: that of the existing cluster.
 	APIKey        string   // An admin key; required if the configuration has a keys file.
 	Environment   []string // Added to the environment of each process.
@@ -73,10 +75,11 @@ type Cluster struct {
 
 // settings is what a resumed cluster must keep.
 type settings struct {
-	Version       int  `json:"version"`
-	NodeCount     int  `json:"node_count"`
-	BasePort      int  `json:"base_port"`
-	IsInitialized bool `json:"is_initialized"`
+	Version       int    `json:"version"`
+	NodeCount     int    `json:"node_count"`
+	BasePort      int    `json:"base_port"`
+	Host          string `json:"host,omitempty"` // Empty means defaultHost.
+	IsInitialized bool   `json:"is_initialized"`
 	// ConfigFile applies if Options.ConfigFile is empty. Releases before 0.4.0 did not save it.
 	ConfigFile string `json:"config_file,omitempty"`
 }
@@ -178,7 +181,7 @@ func (c *Cluster) resolveSettings() (settings, error) {
 	path := filepath.Join(c.options.Directory, settingsFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+		current.Host, err = c.options.Host, nil
 		if current.BasePort == 0 {
 			current.BasePort, c.portReservation, err = ReservePorts()
 		}

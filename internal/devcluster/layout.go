@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 )
 
 const (
+	defaultHost           = "127.0.0.1"
 	minNodeCount          = 3
 	maxNodeCount          = 100
 	maxNodeCountWithGRPC  = 66 // Larger clusters have only two ports per node in the range.
@@ -35,20 +37,20 @@ const (
 	freeRangeCount    = 60
 )
 
-func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+func formatAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
 // ReservePorts returns a base port whose range is free and that no other caller gets until the result is closed.
 // It listens on the port after the range as a lock.
 func ReservePorts() (int, io.Closer, error) {
 	for _, index := range rand.Perm(freeRangeCount) {
 		basePort := firstFreeBasePort + index*freeRangeSize
-		lock, err := net.Listen("tcp", formatAddress(basePort+objectStorePortOffset+1))
+		lock, err := net.Listen("tcp", formatAddress(defaultHost, basePort+objectStorePortOffset+1))
 		if err != nil {
 			continue
 		}
 		var addresses []string
 		for port := basePort - 1; port <= basePort+objectStorePortOffset; port++ {
-			addresses = append(addresses, formatAddress(port))
+			addresses = append(addresses, formatAddress(defaultHost, port))
 		}
 		if checkAddressesAreFree(addresses, false) == nil {
 			return basePort, lock, nil
@@ -104,7 +106,7 @@ func (c *Cluster) defineProcesses(current settings, isResuming bool) error {
 		portStride, rpcPortOffset = 3, 1
 	}
 	getAddress := func(nodeIndex, offset int) string {
-		return formatAddress(current.BasePort + nodeIndex*portStride + offset)
+		return formatAddress(cmp.Or(current.Host, defaultHost), current.BasePort+nodeIndex*portStride+offset)
 	}
 	var joinAddresses []string
 	for index := range min(current.NodeCount, maxJoinAddressCount) {

@@ -5,6 +5,8 @@
 package porttest
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"strconv"
@@ -38,6 +40,15 @@ func ReserveAddress(t testing.TB) string {
 	address, err := unix.Getsockname(socket)
 	requireSuccess(t, err)
 	return "127.0.0.1:" + strconv.Itoa(address.(*unix.SockaddrInet4).Port)
+}
+
+// ChooseHost returns a random loopback IP for the servers of one test. A client that outlives its test then cannot reach
+// a later server on the same port. Only Linux has all of 127.0.0.0/8 without configuration, so elsewhere it is 127.0.0.1.
+func ChooseHost() string {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1"
+	}
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 }
 
 // openSocket returns a TCP socket that no child process inherits. Darwin has no SOCK_CLOEXEC.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/porttest"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/test/fault/history"
 	"github.com/epochstore/epochstore/test/fault/workload"
@@ -122,7 +123,7 @@ func startIdleCluster(t *testing.T, seed uint64, shape layout) *cluster {
 		cmp.Or(shape.replacementDelay, 5*time.Second), shape.shardVoters), 0o600))
 	startedCluster, err := devcluster.Start(t.Context(), devcluster.Options{
 		Directory: c.directory, Executable: executable, NodeCount: shape.nodeCount, ShardCount: shardCount,
-		ConfigFile:  configFile,
+		ConfigFile: configFile, Host: porttest.ChooseHost(),
 		Environment: []string{"GOMAXPROCS=4"},
 		BeforeStart: func(definedCluster *devcluster.Cluster) error {
 			for index, process := range definedCluster.Nodes {
