@@ -24,8 +24,8 @@ import (
 const (
 	defaultNodeCount    = 5
 	maxJoinAddressCount = 5
-	networkLatency      = 200 * time.Microsecond
-	dialTimeout         = 2 * time.Second // As in package client.
+	networkLatency      = 200_003 * time.Nanosecond // See startTime.
+	dialTimeout         = 2 * time.Second           // As in package client.
 )
 
 // clientIP is the host of the test's own clients and servers.

@@ -28,7 +28,8 @@ const (
 var configureRuntime func(*testing.T)
 
 // startTime is later than the real time, which package variables and the modification times of files have.
-var startTime = time.Date(2040, time.March, 6, 12, 0, 0, 0, time.UTC)
+// As on a real clock, times are no whole milliseconds, which the store would take for timestamps of low resolution.
+var startTime = time.Date(2040, time.March, 6, 12, 0, 0, 123_457, time.UTC)
 
 // Run calls test in virtual time, in parallel with other tests. test can call neither t.Run nor t.Parallel.
 //

@@ -3,10 +3,7 @@ package coldtier
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
-	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,22 +12,28 @@ import (
 	"go.opentelemetry.io/collector/pdata/plog"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
+	"github.com/epochstore/epochstore/internal/simtest"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
+func formatRetentionConfig(periods string) string {
+	return fmt.Sprintf("object_store: {access_key_id: %s, secret_access_key: %s}\n"+
+		"tiers: {retention_grace: 1s, signal_retention: %s}\n", accessKeyID, secretAccessKey, periods)
+}
+
 // setSignalRetention kills and starts each node in turn with the given tiers.signal_retention.
-func setSignalRetention(t *testing.T, cluster *devcluster.Cluster, periods string) {
-	path := cluster.Nodes[0].Argv[slices.Index(cluster.Nodes[0].Argv, "--config")+1]
-	requireSuccess(t, os.WriteFile(path, fmt.Appendf(nil, "object_store: {access_key_id: %s, secret_access_key: %s}\n"+
-		"tiers: {retention_grace: 1s, signal_retention: %s}\n", accessKeyID, secretAccessKey, periods), 0o600))
+func setSignalRetention(t *testing.T, cluster *simtest.Cluster, periods string) {
+	configuration, err := config.Parse([]byte(formatRetentionConfig(periods)))
+	requireSuccess(t, err)
 	for _, node := range cluster.Nodes {
 		node.Kill()
-		requireSuccess(t, node.Start())
-		requireSuccess(t, cluster.WaitUntilReady(t.Context()))
+		node.Options.Config = configuration
+		node.Start()
+		cluster.WaitUntilReady()
 	}
 }
 
@@ -45,21 +48,24 @@ func waitForUsage(t *testing.T, connection *client.Client, isExpected func(logs 
 	return usage
 }
 
-func sumPartObjects(t *testing.T, bucketURL string) (totalBytes int64) {
-	objects, err := objstore.New(objstore.Options{URL: bucketURL, AccessKeyID: accessKeyID, SecretAccessKey: secretAccessKey})
+func sumPartObjects(t *testing.T, cluster *simtest.Cluster) (totalBytes int64) {
+	objects, err := objstore.New(objstore.Options{
+		URL: cluster.Bucket.URL, AccessKeyID: accessKeyID, SecretAccessKey: secretAccessKey, Dial: cluster.Host.Dial,
+	})
 	requireSuccess(t, err)
 	requireSuccess(t, objects.List(t.Context(), "parts/", func(object objstore.Object) { totalBytes += object.SizeBytes }))
 	return totalBytes
 }
 
 func TestLogsExpireBeforeOtherSignalsWhileNodesAreKilled(t *testing.T) {
-	t.Parallel()
-	simulator, err := objsim.NewServer(t.TempDir(), objsim.Faults{})
-	requireSuccess(t, err)
-	server := httptest.NewServer(simulator)
-	t.Cleanup(server.Close)
-	bucketURL, start := server.URL+"/telemetry", time.Now().Add(-100*model.Day).Truncate(time.Hour)
-	cluster, connection := startCluster(t, bucketURL)
+	simtest.Run(t, checkExpiryOfLogs)
+}
+
+func checkExpiryOfLogs(t *testing.T) {
+	cluster := simtest.Start(t, simtest.Options{
+		NodeCount: 3, Bucket: simtest.StartBucket(t, objsim.Faults{}), Config: formatRetentionConfig("{}"),
+	})
+	connection, start := cluster.Client, time.Now().Add(-100*model.Day).Truncate(time.Hour)
 	recordCounts, commitTokens := sendBackfill(t, connection, start)
 	pin, err := connection.CreateSnapshot(t.Context(), commitTokens...)
 	requireSuccess(t, err)
@@ -107,7 +113,7 @@ func TestLogsExpireBeforeOtherSignalsWhileNodesAreKilled(t *testing.T) {
 		if err == nil {
 			err = connection.BackUpCatalog(t.Context())
 		}
-		if objectBytes := sumPartObjects(t, bucketURL); err == nil && objectBytes > usage.Bytes+status.BatchIndexes.Bytes+earlierUsage.Signals[model.Logs].Bytes/10 {
+		if objectBytes := sumPartObjects(t, cluster); err == nil && objectBytes > usage.Bytes+status.BatchIndexes.Bytes+earlierUsage.Signals[model.Logs].Bytes/10 {
 			return fmt.Errorf("the bucket has object_bytes=%d, expected about %d", objectBytes, usage.Bytes+status.BatchIndexes.Bytes)
 		}
 		return err

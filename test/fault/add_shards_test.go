@@ -10,22 +10,13 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/waittest"
 	"github.com/epochstore/epochstore/test/fault/workload"
 )
-
-func checkActiveShards(ctx context.Context, connection *client.Client, minCount int) error {
-	status, err := connection.GetStatus(ctx)
-	if count := status.CountActiveShards(); err == nil && count < minCount {
-		return fmt.Errorf("active_shard_count=%d, expected at least %d", count, minCount)
-	}
-	return err
-}
 
 func (c *cluster) waitForActiveShards(minCount int) {
 	c.waitUntil(fmt.Sprint(minCount, " shards take batches"), 1, func(ctx context.Context) error {
 		return c.callNode(c.nodes[0], func(connection *client.Client) error {
-			return checkActiveShards(ctx, connection, minCount)
+			return workload.CheckActiveShards(ctx, connection, minCount)
 		})
 	})
 }
@@ -64,22 +55,5 @@ func TestShardsAreAddedDuringFaults(t *testing.T) {
 			}
 			c.checkHistory()
 		})
-	}
-}
-
-func (c *restoredCluster) addShards(count int) {
-	if _, err := c.connection.AddShards(c.t.Context(), count); err != nil {
-		c.t.Fatal(err)
-	}
-	waittest.WaitForSuccess(c.t, recoveryTimeout, func() error { return checkActiveShards(c.t.Context(), c.connection, count) })
-}
-
-func TestRestoreAfterShardsWereAdded(t *testing.T) {
-	c := startRestoredCluster(t, shortMergeDelays)
-	for _, counts := range [][2]int{{3 * shardCount, 4}, {8, shardCount}} {
-		time.Sleep(3 * time.Second)
-		c.addShards(counts[0])
-		c.backUpUnderLoad()
-		c.replaceAllNodes(counts[1], 0)
 	}
 }

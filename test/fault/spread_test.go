@@ -20,27 +20,14 @@ import (
 
 const batchesPerPhase = 100
 
-// spreadSource is the X-Source-Id of a sender in each of the packages stocksenders and replay.
-const spreadSource = "named-gateway"
-
-// requireSpreadSource fails the test unless spreadSource has the streams of spread batches in several shards.
 func requireSpreadSource(t *testing.T, urls []string, tenant string) {
 	connection, err := client.New(client.Options{URLs: urls, Tenant: tenant, RetryTimeout: recoveryTimeout})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	snapshot, err := connection.CreateSnapshot(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	streams, err := connection.ListCoverage(t.Context(), snapshot.ID, client.CoverageFilter{Source: spreadSource})
-	sessions := map[string]bool{}
-	for _, stream := range streams {
-		sessions[stream.Session] = true
-	}
-	if delete(sessions, ""); err != nil || len(sessions) < 2 {
-		t.Errorf("source=%q has spread_sessions=%v error=%v, expected at least 2", spreadSource, sessions, err)
+	if err := workload.CheckSpreadSource(t.Context(), connection); err != nil {
+		t.Error(err)
 	}
 }
 

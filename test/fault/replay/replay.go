@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"sort"
 	"sync"
 	"testing"
@@ -27,6 +28,8 @@ const (
 
 // Load has one sender of each kind, and stores reports. A violation fails its test.
 type Load struct {
+	Transport http.RoundTripper // Default: TCP.
+
 	t       *testing.T
 	senders []*sender
 	reports []storedReport
@@ -49,7 +52,7 @@ func NewLoad(t *testing.T) *Load {
 // useTenant fails the test if use fails.
 func (l *Load) useTenant(urls []string, tenant string, use func(*client.Client) error) {
 	connection, err := client.New(client.Options{
-		URLs: urls, Tenant: tenant, RetryTimeout: retryTimeout, MaxBackoff: time.Second,
+		URLs: urls, Tenant: tenant, RetryTimeout: retryTimeout, MaxBackoff: time.Second, Transport: l.Transport,
 	})
 	if err == nil {
 		defer connection.Close()
