@@ -25,7 +25,9 @@ func TestResumedClusterKeepsItsConfiguration(t *testing.T) {
 			hasConfigFile = slices.Contains(c.Nodes[0].Argv, configFile) && c.ObjectStore == nil
 			return errStop
 		}}
-		saved := settings{settingsVersion, minNodeCount, basePort, true, savedFile}
+		saved := settings{
+			Version: settingsVersion, NodeCount: minNodeCount, BasePort: basePort, IsInitialized: true, ConfigFile: savedFile,
+		}
 		if err := (&Cluster{options: options}).writeJSONFile(settingsFileName, saved); err != nil {
 			t.Fatal(err)
 		}
