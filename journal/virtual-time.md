@@ -43,9 +43,10 @@ Single runs on a shared machine at a load average of 75 to 180, so wall times ar
 
 | Test | Virtual time | Wall time |
 |---|---|---|
-| Erasure, 3 mostly idle nodes, one processor | 1 to 9 minutes | 1 to 22 s each |
+| Erasure, 3 mostly idle nodes, one processor | up to 8 minutes | 1 to 22 s each |
 | Random faults, 5 or 7 nodes, 30 batches and 50 reads a second | about 1 minute | 23 to 53 s each |
-MEASUREMENTS
+| Restores under 90 batches a second | 3 to 9 minutes | 52 to 181 s each |
+| Expiry of logs | 3 minutes | 34 s, against 192 s with processes |
 
 An idle cluster runs about 40 times as fast as real time, and the checked load only twice as fast, since its requests cost the same CPU time
 on either clock. The gain for loaded tests is independence from the machine, not speed.
@@ -59,8 +60,10 @@ Neither `.ci/check` nor the parallel `.ci/run` was timed when this was written. 
 | `test/fault` | Pauses, wrong clocks, failing system calls and the agent's process. It still patches the standard library for them. |
 | `test/overload`, the slow node of `test/membership` | They measure memory and CPU time. |
 | `test/upgrade`, `test/compat`, `test/ui`, `test/e2e`, SeaweedFS | Other binaries, a browser, or the commands' own processes |
+| `test/tierrace`, except `TestLease` | Their reads must overlap rewrites, which reads that take no time would do less. |
+| Most of `test/membership` | They pause processes, and check their exits. |
 | `test/alerting` | Most also run against a real Alertmanager. |
-| The rest of `test/{alerting,coldtier,ingest,membership,redaction,security,tierrace}`, and of `consensus` | No obstacle is known. They were not moved yet. |
+| The rest of `test/{alerting,coldtier,ingest,redaction,security}`, and of `consensus` | No obstacle is known. They were not moved yet. |
 
 `TestRollingUpgradeAndRollback` builds its later release with the tag `nextrelease`, which only raises the cluster version. Its invented command,
 checkpoint format and query rule are gone with the patches. The roll from 0.6.0 and the catalog's tests cover real gates instead.

@@ -1,4 +1,4 @@
-// Package tierrace checks on real processes that pinned reads do not change while parts are rewritten, moved and
+// Package tierrace checks that pinned reads do not change while parts are rewritten, moved and
 // deleted, and that pins neither fill the disks nor keep space after their lease.
 package tierrace
 
@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
 	"github.com/epochstore/epochstore/internal/loadgen"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/simtest"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
 
@@ -29,14 +30,14 @@ func TestMain(m *testing.M) { os.Exit(devclustertest.RunTests(m)) }
 
 // harness is a running cluster with a fleet that sends to it.
 type harness struct {
-	t         *testing.T
-	cluster   *devcluster.Cluster
-	directory string
-	fleet     *loadgen.Fleet
-	proxy     objectProxy
-	startTime time.Time
-	client    *client.Client   // Retries and fails over.
-	readers   []*client.Client // One per node, without retries, so that every failed read is seen.
+	t           *testing.T
+	cluster     *devcluster.Cluster // Nil in virtual time.
+	directories []string            // Of the nodes and of the object store.
+	fleet       *loadgen.Fleet
+	proxy       objectProxy
+	startTime   time.Time
+	client      *client.Client   // Retries and fails over.
+	readers     []*client.Client // One per node, without retries, so that every failed read is seen.
 
 	acknowledgedRecords [model.SignalCount]atomic.Int64
 	readCount           atomic.Int64
@@ -51,7 +52,8 @@ func requireSuccess(t *testing.T, err error) {
 
 func startHarness(t *testing.T, configuration string, fleetConfig loadgen.Config) *harness {
 	t.Helper()
-	h := &harness{t: t, directory: t.TempDir()}
+	directory := t.TempDir()
+	h := &harness{t: t, directories: []string{directory}}
 	installProxy := func(cluster *devcluster.Cluster) error {
 		server, err := h.proxy.install(cluster)
 		if err == nil {
@@ -59,7 +61,7 @@ func startHarness(t *testing.T, configuration string, fleetConfig loadgen.Config
 		}
 		return err
 	}
-	h.cluster, h.client = devclustertest.Start(t, devcluster.Options{Directory: h.directory, BeforeStart: installProxy},
+	h.cluster, h.client = devclustertest.Start(t, devcluster.Options{Directory: directory, BeforeStart: installProxy},
 		configuration)
 	var err error
 	h.fleet, err = loadgen.NewFleet(fleetConfig)
@@ -69,6 +71,19 @@ func startHarness(t *testing.T, configuration string, fleetConfig loadgen.Config
 		requireSuccess(t, err)
 		h.readers = append(h.readers, reader)
 		t.Logf("node %s: pid=%d url=%s data_dir=%s", node.Name, node.PID, node.URL, node.DataDirectory)
+	}
+	return h
+}
+
+// startSimulatedHarness is startHarness inside simtest.Run, without the proxy.
+func startSimulatedHarness(t *testing.T, configuration string, fleetConfig loadgen.Config) *harness {
+	cluster := simtest.Start(t, simtest.Options{Config: configuration})
+	fleet, err := loadgen.NewFleet(fleetConfig)
+	requireSuccess(t, err)
+	h := &harness{t: t, client: cluster.Client, fleet: fleet, directories: []string{cluster.Bucket.Directory}}
+	for _, node := range cluster.Nodes {
+		h.readers = append(h.readers, cluster.NewClient(client.Options{URLs: []string{node.URL}, RetryTimeout: -1}))
+		h.directories = append(h.directories, node.GetDataDirectory())
 	}
 	return h
 }
@@ -201,12 +216,19 @@ func measurePartBytes(directory string) (sizeBytes int64) {
 	return sizeBytes
 }
 
+func (h *harness) measureStoredBytes() (sizeBytes int64) {
+	for _, directory := range h.directories {
+		sizeBytes += measurePartBytes(directory)
+	}
+	return sizeBytes
+}
+
 // waitUntilReclaimed waits until the disks and the object store hold nothing but the copies of live parts.
 func (h *harness) waitUntilReclaimed() {
 	h.t.Helper()
 	startTime := time.Now()
 	waittest.WaitForSuccess(h.t, 5*time.Minute, func() error {
-		current, storedBytes := h.getStatus(), measurePartBytes(h.directory)
+		current, storedBytes := h.getStatus(), h.measureStoredBytes()
 		if current.SupersededBytes != 0 || storedBytes > current.getLiveBytes() {
 			return fmt.Errorf("stored_bytes=%d exceeds live_bytes=%d: %s", storedBytes, current.getLiveBytes(), current)
 		}

@@ -10,9 +10,10 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/simtest"
 )
 
-var leaseFlag = flag.Duration("lease", 0, "run TestLease with this snapshot lease, such as 2h")
+var leaseFlag = flag.Duration("lease", 3*time.Minute, "the snapshot lease of TestLease, in virtual time")
 
 const (
 	// leaseTolerance allows for the lease clock, which advances once per epoch.
@@ -23,13 +24,12 @@ const (
 
 // TestLease reads one snapshot for its whole lease while its parts are rewritten and moved through all tiers, and
 // then expects status 410 and the space back.
-func TestLease(t *testing.T) {
-	if *leaseFlag == 0 {
-		t.Skip("takes the duration of -lease")
-	}
+func TestLease(t *testing.T) { simtest.Run(t, checkLease) }
+
+func checkLease(t *testing.T) {
 	configuration := fmt.Sprintf("tiers: {hot: 1m, warm: 3m, merge_delay: 10s}\ncluster: {flush_interval: 10s}\n"+
 		"snapshots: {lease: %s}\n", *leaseFlag)
-	h := startHarness(t, configuration, loadgen.Config{
+	h := startSimulatedHarness(t, configuration, loadgen.Config{
 		Seed: 1, ServiceCount: 4, HostCount: 12, SpansPerSecond: 20, LogsPerSecond: 40, SeriesPerHost: 60,
 	})
 	stopLoad := h.startLoad()
@@ -70,7 +70,7 @@ func TestLease(t *testing.T) {
 		if time.Now().After(nextReport) {
 			nextReport = time.Now().Add(min(time.Minute, remaining/2))
 			t.Logf("remaining=%s identical_reads=%d stored_bytes=%d %s", remaining.Round(time.Second), comparisonCount,
-				measurePartBytes(h.directory), h.getStatus())
+				h.measureStoredBytes(), h.getStatus())
 		}
 	}
 	if heldStatus.PinnedOnlyBytes == 0 {

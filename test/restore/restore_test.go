@@ -1,4 +1,5 @@
-package sim_test
+// Package restore_test loses whole clusters under load, in virtual time, and restores them from their bucket.
+package restore_test
 
 import (
 	"math/rand/v2"
@@ -29,6 +30,13 @@ type restoredCluster struct {
 	bucket        *simtest.Bucket
 	load          *replay.Load
 	stopLoad      func()
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func getRestoreFaults() objsim.Faults {
@@ -70,9 +78,7 @@ func (c *restoredCluster) replaceAllNodes(shardCount int, outageDuration time.Du
 // backUpUnderLoad leaves flushed, merged and uploaded batches on both sides of a restore point.
 func (c *restoredCluster) backUpUnderLoad() {
 	time.Sleep(10 * time.Second)
-	if err := c.Client.BackUpCatalog(c.t.Context()); err != nil {
-		c.t.Fatal(err)
-	}
+	requireSuccess(c.t, c.Client.BackUpCatalog(c.t.Context()))
 	time.Sleep(10 * time.Second)
 }
 
