@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -23,8 +24,13 @@ type Anomaly struct {
 }
 
 // ListAnomalies returns the services with degradation that is going on and beyond chance in the whole tenant, the worst
-// first. It is the part of a fleet-wide investigation without windows that needs only the rollups and the symptom index.
-func (e *Engine) ListAnomalies(ctx context.Context, snapshot catalog.Snapshot) (anomalies []Anomaly, _ error) {
+// first. Without a record, it runs the part of a fleet-wide search that needs only the rollups.
+func (e *Engine) ListAnomalies(ctx context.Context, snapshot catalog.Snapshot) ([]Anomaly, error) {
+	if record, err := (reader{e, snapshot}).loadRecord(ctx); err != nil {
+		return nil, err
+	} else if record != nil {
+		return listAnomalies(record.GetScope(record.Fleet, "")), nil
+	}
 	details := &detectionStage{coverageStage: &coverageStage{screenStage: newScreenStage(reader{e, snapshot}, Request{})}}
 	onsets := &onsetStage{details}
 	for _, step := range [...]func(context.Context) error{
@@ -41,15 +47,19 @@ func (e *Engine) ListAnomalies(ctx context.Context, snapshot catalog.Snapshot) (
 		return nil, err // Without recent records, the window is that of the last ones.
 	}
 	(&recoveryStage{details.scope, details.windows}).shareRecoveries()
-	for _, symptom := range details.scope.ListSymptoms() {
+	return listAnomalies(details.scope), nil
+}
+
+func listAnomalies(scope *localize.Scope) (anomalies []Anomaly) {
+	for _, symptom := range scope.ListSymptoms() {
 		if symptom.IsSelected && symptom.IsOngoing && !symptom.IsProvisional && !symptom.IsWarning && !symptom.IsDiluted &&
 			!slices.ContainsFunc(anomalies, func(other Anomaly) bool { return other.Service == symptom.Service }) {
-			event := report.NewEvent(details.scope, symptom)
+			event := report.NewEvent(scope, symptom)
 			anomalies = append(anomalies, Anomaly{
 				Service: symptom.Service, Kind: symptom.Kind, Signal: symptom.Signal, Onset: event.Time,
 				Severity: symptom.Severity, Evidence: symptom.Evidence, Summary: event.Summary,
 			})
 		}
 	}
-	return anomalies, nil
+	return anomalies
 }

@@ -39,6 +39,7 @@ type Engine struct {
 	EngineOptions
 	samples          *cache.Cache[readKey, []*callgraph.Span]
 	results          *cache.Cache[readKey, cbor.RawMessage] // Of an ownedRead, or of one of its queries.
+	selections       *cache.Cache[xxh3.Uint128, querySelection]
 	rowCounts        *cache.Cache[xxh3.Uint128, rowsID]
 	findings         *cache.Cache[findingsKey, []findingsEntry]
 	callGraphs       *cache.Cache[xxh3.Uint128, []*detect.Findings]
@@ -82,8 +83,9 @@ func NewEngine(options EngineOptions) (e *Engine) {
 	}
 	e = &Engine{
 		EngineOptions:    options,
-		samples:          cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/64 - cacheBytes/16),
+		samples:          cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/32 - cacheBytes/16),
 		results:          cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
+		selections:       cache.New[xxh3.Uint128, querySelection](cacheBytes / 64),
 		rowCounts:        cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
 		findings:         cache.New[findingsKey, []findingsEntry](findingsBytes - findingsBytes/4),
 		callGraphs:       cache.New[xxh3.Uint128, []*detect.Findings](findingsBytes / 4),
@@ -100,6 +102,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 	})
 	if e.Transport != nil {
 		suspectStep.register(e)
+		vectorStep.register(e)
 		healthStep.register(e)
 		screenStep.register(e)
 		detailStep.register(e)

@@ -35,6 +35,8 @@ type findingsEntry struct {
 	findings []byte      // The result of detect.Findings.Encode.
 	index    *indexEntry // Set in the symptom index.
 	totals   totals.Vector
+	// lacksBaseline is set by the regressionExamination.
+	lacksBaseline bool
 }
 
 // examination is a pure function of the cells of each service.

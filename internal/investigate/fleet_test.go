@@ -61,6 +61,7 @@ type testFleet struct {
 	instrumentation instrumentation
 	signals         []model.Signal // Nil selects all.
 	window          time.Duration
+	callees         map[string][]string // Nil selects testCallees.
 	// getVersion returns the version of a host at a time relative to the onset. Nil selects "v1".
 	getVersion func(service string, hostIndex int, sinceOnset time.Duration) string
 	applyFault func(request *testRequest, random *rand.Rand)
@@ -170,7 +171,7 @@ func (f *testFleet) handleRequest(service, country string, trace []byte, parentI
 	if !slices.Contains(testServices, service) {
 		return nowNanos, isError
 	}
-	for _, callee := range testCallees[service] {
+	for _, callee := range f.callees[service] {
 		callID, row := f.random.Int64(), blocktest.Row{"name": "HTTP POST", "kind": 3}
 		switch isInstrumented := slices.Contains(testServices, callee); {
 		case !isInstrumented || f.instrumentation == peerNames:
@@ -258,6 +259,9 @@ func (f *testFleet) addPoints(service string, hostIndex int, timeNanos int64) {
 
 // generateRows fills f.rows.
 func (f *testFleet) generateRows() {
+	if f.callees == nil {
+		f.callees = testCallees
+	}
 	f.random, f.counts, f.rows = rand.New(rand.NewPCG(f.seed, 0)), map[[2]string]*[3]float64{},
 		[model.SignalCount][]blocktest.Row{}
 	for timeNanos := testStart; timeNanos < f.getEnd(); timeNanos += second {

@@ -90,6 +90,12 @@ func (r reader) identifyRows(
 	if signal == model.Metrics {
 		times = query.AddReplicaMargin(times)
 	}
+	return r.identifyRowsWithoutMargin(ctx, signal, services, times)
+}
+
+func (r reader) identifyRowsWithoutMargin(
+	ctx context.Context, signal model.Signal, services []string, times model.TimeRange,
+) (rowsID, error) {
 	key := r.hashWithEpoch(signal, services, times)
 	id, err := r.rowCounts.GetOrCompute(ctx, key, func(ctx context.Context) (id rowsID, _ int64, _ error) {
 		rowCount, isKnown, err := r.Rollups.CountStoredRows(ctx, r.snapshot, signal, services, times)

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 const (
@@ -22,10 +23,28 @@ const (
 	prefetchConcurrency                         = 8
 )
 
-// PrefetchEvidence runs the evidence queries of the likely projections of record on the nodes that cache their rows, so that
-// requests scan no recent rows. previous is the record before, or nil. No result depends on it.
-func (e *Engine) PrefetchEvidence(ctx context.Context, snapshot catalog.Snapshot, record, previous *analysis.Record) error {
-	r, ageNanos := reader{e, snapshot}, prefetchedAgeNanos
+// Prefetch makes the owners of the rollups cache what the likely projections of record read of recent times. previous is the
+// record before, or nil. No result depends on it.
+func (e *Engine) Prefetch(ctx context.Context, snapshot catalog.Snapshot, record, previous *analysis.Record) error {
+	r := reader{e, snapshot}
+	return admission.CallAll(ctx, func(ctx context.Context) error { return r.prefetchTotals(ctx, record) },
+		func(ctx context.Context) error { return r.prefetchEvidence(ctx, record, previous) })
+}
+
+// prefetchTotals computes the current cells of layOutTotals.
+func (r reader) prefetchTotals(ctx context.Context, record *analysis.Record) error {
+	if len(record.Fleet.Services) <= smallScopeSize {
+		return nil
+	}
+	_, err := vectorStep.runOnOwners(ctx, r, servicesTask{
+		Layout: cellLayout{Grids: summary.Grids{selectCurrentTotals(record.Current, record.Current.End)}},
+	})
+	return err
+}
+
+// prefetchEvidence runs the evidence queries of default windows and of recent slices, so that requests scan no recent rows.
+func (r reader) prefetchEvidence(ctx context.Context, record, previous *analysis.Record) error {
+	ageNanos := prefetchedAgeNanos
 	if record.HasNewEpisode(previous) {
 		ageNanos = firstPrefetchedAgeNanos
 	}

@@ -24,9 +24,9 @@ const (
 	reasonNoRecord     searchReason = "no_record"
 	reasonNamedSymptom searchReason = "named_symptom"
 	reasonOtherTime    searchReason = "other_time"
+	reasonNoBaseline   searchReason = "no_baseline"
 	reasonUnknownScope searchReason = "unknown_scope"
 	reasonNoEpisode    searchReason = "no_episode"
-	reasonUnmeasurable searchReason = "unmeasurable"
 	reasonUnconfirmed  searchReason = "unconfirmed"
 	reasonFurtherCause searchReason = "further_cause"
 )
@@ -83,8 +83,8 @@ func (r reader) newProjection(record *analysis.Record, request Request) (_ *proj
 		return nil, reasonUnknownScope, nil
 	}
 	p.isFleetWide = request.Service == ""
-	if reason := p.selectEpisodes(); reason != "" {
-		return nil, reason, nil
+	if p.selectEpisodes(); len(p.episodes) == 0 && !p.canProjectHealth() {
+		return nil, reasonNoEpisode, nil
 	}
 	p.reportedWindows = p.getReportedWindows(nil, nil)
 	if len(p.episodes) > 0 {
@@ -108,25 +108,31 @@ func (p *projection) hasOwnWindows() bool {
 }
 
 // selectEpisodes selects those with a member in scope that overlap the current window, or else are ongoing.
-func (p *projection) selectEpisodes() searchReason {
+func (p *projection) selectEpisodes() {
 	for _, episode := range p.record.Episodes {
 		overlap := episode.Times.Intersect(p.windows.current)
 		if p.request.Current.IsZero() && episode.HasEnded ||
 			!p.request.Current.IsZero() && overlap.End-overlap.Start < summary.BucketNanos {
 			continue
 		}
-		if restricted, isMeasurable := episode.Restrict(p.scope); !isMeasurable {
-			return reasonUnmeasurable
-		} else if restricted != nil && len(p.episodes) < maxCauses {
+		if restricted := episode.Restrict(p.scope); restricted != nil && len(p.episodes) < maxCauses {
 			p.episodes = append(p.episodes, restricted)
 		}
 	}
-	// The threshold of a smaller scope is lower than the fleet's, and the bounds of the record are those of its own window.
-	if len(p.episodes) == 0 && (!p.isFleetWide || p.hasOwnWindows()) {
-		return reasonNoEpisode
-	}
-	return ""
 }
+
+// canProjectHealth reports whether the record can stand for a search that would find no cause. That of a smaller scope has
+// a lower threshold, and is cheap.
+func (p *projection) canProjectHealth() bool {
+	isChecked := p.record.Bounds != nil && p.isInRecordWindow()
+	return p.isFleetWide && isChecked && (!p.hasOwnWindows() || p.isLargeScope())
+}
+
+func (p *projection) isInRecordWindow() bool {
+	return p.windows.current.Intersect(p.record.Current) == p.windows.current
+}
+
+func (p *projection) isLargeScope() bool { return len(p.scope.Services) > smallScopeSize }
 
 // planEpisode returns the evidence queries of the episode at rank.
 func (p *projection) planEpisode(rank int, readsWholeWindows bool) *report.CausePlan {
@@ -175,12 +181,15 @@ func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searc
 		return nil, "", err
 	}
 	plans, reason := p.selectConfirmedPlans(plans)
-	if reason != "" {
+	switch {
+	case reason != "":
 		return nil, reason, nil
-	} else if len(further.plans) > 0 && len(p.scope.Services) <= smallScopeSize {
+	case further.lacksBaseline:
+		return nil, reasonNoBaseline, nil
+	case len(further.plans) > 0 && !p.isLargeScope():
 		return nil, reasonFurtherCause, nil // A search of the whole scope ranks the causes, and costs little more.
 	}
-	p.notes = append(p.notes, further.notes...)
+	p.omissions = append(p.omissions, further.omissions...)
 	result, err := p.buildProjectedAnalysis(append(plans, further.plans...)).BuildResult()
 	if err == nil && len(result.Causes) == 0 && len(p.episodes) > 0 {
 		return nil, reasonUnconfirmed, nil
@@ -203,8 +212,8 @@ func (p *projection) readConfirmedEvidence(ctx context.Context, plans []*report.
 	return p.runEvidence(ctx, repeatedPlans)
 }
 
-// isConfirmed reports whether the rows of plan show the fault of episode: its level in the request's baseline is
-// nearer to that before the onset than to that after it, and its current level is worse.
+// isConfirmed reports whether the rows of plan show the fault of episode: the current level is worse than that of the
+// request's baseline, which does not already have most of the change.
 func (p *projection) isConfirmed(episode *analysis.Episode, plan *report.CausePlan) bool {
 	const minRemainingShare = 0.5
 	figure, isKnown := plan.MeasureFault()
@@ -217,7 +226,8 @@ func (p *projection) isConfirmed(episode *analysis.Episode, plan *report.CausePl
 		return false
 	default:
 		change := levels.Current - levels.Baseline
-		return (levels.Current-figure.Baseline)/change >= minRemainingShare && (figure.Current-figure.Baseline)/change > 0
+		measuredShare, remainingShare := (figure.Current-figure.Baseline)/change, (levels.Current-figure.Baseline)/change
+		return measuredShare > 0 && max(measuredShare, remainingShare) >= minRemainingShare
 	}
 }
 
@@ -229,7 +239,7 @@ func (p *projection) selectConfirmedPlans(plans []*report.CausePlan) (confirmed 
 		_, isKnown := plan.MeasureFault()
 		switch service := episode.Diagnosis.Service; {
 		case p.isConfirmed(episode, plan):
-		case len(p.scope.Services) <= smallScopeSize:
+		case !p.isLargeScope():
 			return nil, reasonUnconfirmed
 		case plan.IsCause() && (!isKnown || episode.Levels == nil || plan.HasFixedWindows()):
 			p.notes = append(p.notes, fmt.Sprintf("The fault of %s could not be measured in both windows of the request.", service))
@@ -249,7 +259,7 @@ func (p *projection) selectConfirmedPlans(plans []*report.CausePlan) (confirmed 
 
 // projectCoverage sets p.coverage. That of the fleet is the record's, if it has the window: other records were not searched.
 func (p *projection) projectCoverage(ctx context.Context) error {
-	if p.isFleetWide && p.windows.current.Intersect(p.record.Current) == p.windows.current {
+	if p.isFleetWide && p.isInRecordWindow() {
 		p.coverage = p.record.ClipCoverage(p.windows.current)
 		return nil
 	} else if err := p.loadCoverage(ctx); err != nil {
@@ -281,6 +291,9 @@ func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.A
 	projected.SearchedThroughNanos = record.Current.End
 	if len(plans) == 0 {
 		projected.Bounds = record.Bounds
+	}
+	if p.hasOwnWindows() {
+		projected.BoundedTimes = record.Current
 	}
 	return &projected
 }

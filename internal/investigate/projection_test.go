@@ -161,6 +161,23 @@ func TestAProjectionHasOnlyTheEpisodesOfItsScope(t *testing.T) {
 	}
 }
 
+func TestASharedDependencyIsProjectedForEachOfItsCallers(t *testing.T) {
+	callees := map[string][]string{"storefront": {"cart", "tax"}, "cart": {"inventory"}, "inventory": {"redis"}, "tax": {"redis"}}
+	fleet := testFleet{instrumentation: peerNames, window: 3 * time.Minute, callees: callees, applyFault: delayWhen(isService("redis"))}
+	fleet.generateRows()
+	f := newAnalyzedFleet(t, &fleet)
+	f.runTick(fleet.window)
+	for _, caller := range []string{"inventory", "tax"} {
+		result := f.project(Request{
+			Service: caller, Current: f.getWindow(time.Minute, 150*time.Second), Baseline: f.getWindow(-150*time.Second, -time.Minute),
+		})
+		checkCauses(t, result, "redis dependency map[]")
+		if impact, path := result.Symptoms[0], result.Causes[0].Path; impact.Service != caller || !slices.Equal(path, []string{caller, "redis"}) {
+			t.Errorf("impact=%+v, path=%v, expected those of %s", impact, path, caller)
+		}
+	}
+}
+
 func TestAHealthyFleetIsProjectedWithItsLimits(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: 6 * time.Minute}
 	fleet.generateRows()
@@ -171,6 +188,37 @@ func TestAHealthyFleetIsProjectedWithItsLimits(t *testing.T) {
 	checkCauses(t, projected, "")
 	if projected.Summary != searched.Summary {
 		t.Errorf("summary=%q, expected that of the search, %q", projected.Summary, searched.Summary)
+	}
+}
+
+func TestALargeFleetWithoutAnEpisodeIsComparedWithTheRequestsWindows(t *testing.T) {
+	fleet := testFleet{instrumentation: peerNames, window: 6 * time.Minute}
+	fleet.applyJob = func(request *testRequest, sinceOnset time.Duration) {
+		request.isError = request.isError || request.service == "tax" && sinceOnset >= 100*time.Second && sinceOnset < 140*time.Second
+	}
+	fleet.generateRows()
+	fleet.addQuietServices()
+	f := newAnalyzedFleet(t, &fleet)
+	f.runTick(fleet.window)
+	baseline, healthy := f.getWindow(-5*time.Minute, -3*time.Minute), f.getWindow(4*time.Minute, 350*time.Second)
+	checkCauses(t, f.project(Request{Current: healthy, Baseline: baseline}), "")
+	checkCauses(t, f.project(Request{Current: f.getWindow(80*time.Second, 3*time.Minute), Baseline: baseline}), "tax service map[]")
+	result := f.investigate(Request{Current: healthy, Baseline: f.getWindow(-3*time.Hour, -2*time.Hour)})
+	if result.Verdict != report.VerdictInconclusive {
+		t.Errorf("verdict=%s for a baseline without records, expected inconclusive", result.Verdict)
+	}
+}
+
+func TestAnomaliesAreThoseOfTheRecord(t *testing.T) {
+	fleet := findScenario("failing dependency").fleet
+	fleet.instrumentation, fleet.window = peerNames, 3*time.Minute
+	fleet.generateRows()
+	f := newAnalyzedFleet(t, &fleet)
+	f.runTick(fleet.window)
+	f.engine.Rollups = nil // A read would panic.
+	anomalies, err := f.engine.ListAnomalies(t.Context(), f.getSnapshot())
+	if err != nil || !slices.ContainsFunc(anomalies, func(anomaly Anomaly) bool { return anomaly.Service == "tax" }) {
+		t.Errorf("anomalies=%+v, err=%v, expected tax", anomalies, err)
 	}
 }
 
@@ -255,7 +303,7 @@ func TestPrefetchEvidenceReadsTheCurrentRowsOfLaterProjections(t *testing.T) {
 	fleet.addQuietServices()
 	f := newAnalyzedFleet(t, &fleet)
 	f.runTick(fleet.window)
-	if err := f.engine.PrefetchEvidence(t.Context(), f.getSnapshot(), f.record, nil); err != nil {
+	if err := f.engine.Prefetch(t.Context(), f.getSnapshot(), f.record, nil); err != nil {
 		t.Fatal(err)
 	}
 	for _, root := range []string{"", "storefront", "cart", "tax"} {

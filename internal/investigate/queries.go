@@ -58,30 +58,61 @@ func (r reader) executeQuery(ctx context.Context, encodedMessage json.RawMessage
 	return r.reduceQuery(ctx, encodedMessage, encodedMessage, func(_ model.TimeRange, rows []query.Row) any { return rows })
 }
 
+// querySelection is the rows that a query can read.
+type querySelection struct {
+	signal   model.Signal
+	services []string
+	times    model.TimeRange
+}
+
+// parseSelection caches its result, because parsing a request takes longer than finding its cached rows.
+func (e *Engine) parseSelection(ctx context.Context, encodedRequest json.RawMessage) (querySelection, error) {
+	const sizeBytes = 256
+	parse := func(context.Context) (querySelection, int64, error) {
+		var request query.Request
+		if err := request.UnmarshalJSON(encodedRequest); err != nil {
+			return querySelection{}, 0, err
+		}
+		services, err := request.ListServices()
+		times := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}
+		return querySelection{request.Signal, services, times}, sizeBytes, err
+	}
+	return e.selections.GetOrCompute(ctx, xxh3.Hash128(encodedRequest), parse)
+}
+
 // reduceQuery returns the encoded result of reduce for the rows of encodedRequest. encodedTask determines both.
+//
+// The query.AddReplicaMargin of a recent range gets points in every epoch, so only a result that depends on those has them
+// in its key. Its key without them then has an empty value.
 func (r reader) reduceQuery(
 	ctx context.Context, encodedRequest json.RawMessage, encodedTask []byte, reduce func(model.TimeRange, []query.Row) any,
 ) (cbor.RawMessage, error) {
-	var request query.Request
-	if err := request.UnmarshalJSON(encodedRequest); err != nil {
-		return nil, err
-	}
-	services, err := request.ListServices()
+	selection, err := r.parseSelection(ctx, encodedRequest)
 	if err != nil {
 		return nil, err
 	}
-	times := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}
-	id, err := r.identifyRows(ctx, request.Signal, services, times)
-	if err != nil {
-		return nil, err
-	}
-	return r.getEncodedResult(ctx, readKey{xxh3.Hash128(encodedTask), [2]rowsID{id}}, func(ctx context.Context) (any, error) {
-		rows, err := r.queryRows(ctx, request, times)
-		if err != nil {
-			return nil, err
+	key, hasMargin := readKey{request: xxh3.Hash128(encodedTask)}, false
+	compute := func(ctx context.Context) (encoded cbor.RawMessage, _ int64, _ error) {
+		request, result := query.Request{}, &query.Result{}
+		err := request.UnmarshalJSON(encodedRequest)
+		if err == nil && !selection.times.IsEmpty() {
+			result, err = r.Queries.Execute(ctx, r.snapshot, request)
 		}
-		return reduce(times, rows), nil
-	})
+		if err == nil && (hasMargin || !result.HasReplicas) {
+			encoded = wire.Marshal(reduce(selection.times, result.Rows))
+		}
+		return encoded, int64(cap(encoded)), err
+	}
+	if key.rows[0], err = r.identifyRowsWithoutMargin(ctx, selection.signal, selection.services, selection.times); err != nil {
+		return nil, err
+	} else if encoded, err := r.results.GetOrCompute(ctx, key, compute); err != nil || len(encoded) > 0 {
+		return encoded, err
+	}
+	hasMargin = true
+	if key.rows[1], err = r.identifyRows(ctx, selection.signal, selection.services, selection.times); err != nil {
+		return nil, err
+	}
+	return r.results.GetOrCompute(ctx, key, compute)
 }
 
 // queryReduction is an ownedRead of one query whose rows are far larger than what its callers need of them.

@@ -77,3 +77,29 @@ func TestRowsOfMetricsIncludeThePointsThatSelectAReplica(t *testing.T) {
 		t.Errorf("ids=%v, expected a change only for the point 10 s after the range", ids)
 	}
 }
+
+func TestAMetricResultHasLaterPointsInItsKeyOnlyWithReplicas(t *testing.T) {
+	for _, labelKey := range []string{"attr.region", "attr.__replica__"} {
+		store := scantest.NewStore(nil)
+		queries := query.NewEngine(query.Options{Transport: store, Catalog: pruningStore{store}, Logs: store, Parts: store})
+		engine, snapshot := NewEngine(EngineOptions{Queries: queries, Rollups: rollup.NewMemoryReader(queries)}), getTelemetrySnapshot()
+		request := setTimes(query.Request{Signal: model.Metrics, Aggregates: []query.Aggregate{{Op: query.OpCount}}},
+			model.TimeRange{Start: convertSeconds(-3600), End: convertSeconds(-3000)})
+		var missCounts []int64
+		for _, seconds := range []float64{-3300, -2990} {
+			point := blocktest.Row{"name": "up", "value": 1, "time": convertSeconds(seconds), labelKey: "a", "remote_write": true}
+			if err := store.AddPart(false, blocktest.Build(testTenant, model.Metrics, point)); err != nil {
+				t.Fatal(err)
+			}
+			snapshot.Epoch.Number++
+			rows, err := reader{engine, snapshot}.queryOwner(t.Context(), "", request)
+			if err != nil || rows[0][0].Values[0] != 1 {
+				t.Fatalf("rows=%v, err=%v, expected a count of 1", rows, err)
+			}
+			missCounts = append(missCounts, int64(engine.results.GetStatistics().MissCount))
+		}
+		if isRepeated := missCounts[1] > missCounts[0]; isRepeated != query.IsReplicaField(labelKey) {
+			t.Errorf("label=%s: miss_counts=%v after a point 10 s after the range", labelKey, missCounts)
+		}
+	}
+}

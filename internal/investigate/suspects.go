@@ -10,8 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
-	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -26,12 +24,16 @@ type suspect struct {
 	Evidence float64 `cbor:"2,keyasint"`
 	// IsAbsence means that records are missing, which a degraded caller or late records can account for.
 	IsAbsence bool `cbor:"3,keyasint,omitempty"`
+	// LacksBaseline means that nothing could be compared. The service is then no suspect.
+	LacksBaseline bool `cbor:"4,keyasint,omitempty"`
 }
 
 // furtherCauses is the outcome of the searches of suspects.
 type furtherCauses struct {
-	plans []*report.CausePlan
-	notes []string
+	plans     []*report.CausePlan
+	omissions []string
+	// lacksBaseline means that a large part of the scope has no records in the baseline.
+	lacksBaseline bool
 }
 
 // searchSuspects returns the causes in the scope that are no episode.
@@ -40,31 +42,69 @@ func (p *projection) searchSuspects(ctx context.Context) (further furtherCauses,
 	if err != nil {
 		return further, err
 	}
-	suspects = slices.DeleteFunc(suspects, p.isExplained)
+	if further.lacksBaseline = p.lacksBaseline(suspects); further.lacksBaseline {
+		return further, nil
+	}
+	suspects = append(slices.DeleteFunc(suspects, p.isExplained), p.listEndedSuspects()...)
 	slices.SortFunc(suspects, func(left, right suspect) int {
 		return cmp.Or(cmp.Compare(right.Evidence, left.Evidence), cmp.Compare(left.Service, right.Service))
 	})
 	if len(suspects) > maxSearchedSuspects {
-		further.notes = []string{fmt.Sprintf("%d more services, such as %s, are worse than in the baseline. A request about "+
-			"each would decide.", len(suspects)-maxSearchedSuspects, suspects[maxSearchedSuspects].Service)}
+		further.omissions = []string{fmt.Sprintf("%d more services, such as %s, are worse than in the baseline. A request "+
+			"about each would decide.", len(suspects)-maxSearchedSuspects, suspects[maxSearchedSuspects].Service)}
 	}
 	searches := make([]search, min(len(suspects), maxSearchedSuspects))
 	p.searchedSuspects.Add(float64(len(searches)))
 	err = admission.ForEach(ctx, len(searches), len(searches), func(ctx context.Context, index int) (err error) {
 		request := p.request
-		request.Service = suspects[index].Service
+		request.Service, request.Alerts = suspects[index].Service, nil
 		ctx, _ = WithStepTimer(ctx) // Its steps are concurrent with those of the projection.
-		searches[index], err = p.searchCauses(ctx, request, followUp{})
+		searches[index], err = p.searchRequest(ctx, request, false)
 		return err
 	})
+	if err != nil {
+		return further, err
+	}
 	for _, finished := range searches {
+		if result := finished.result; result.Verdict == report.VerdictInconclusive {
+			further.omissions = append(further.omissions, "About "+result.Service+": "+result.Summary)
+		}
 		for _, plan := range finished.analysis.Plans {
-			if err == nil && plan.IsCause() && !p.hasCause(plan, further.plans) {
+			if plan.IsCause() && !p.hasCause(plan, further.plans) {
+				plan.ListsExplained = len(p.request.Alerts) > 0
 				further.plans = append(further.plans, plan)
 			}
 		}
 	}
-	return further, err
+	return further, nil
+}
+
+// lacksBaseline reports whether so many services cannot be compared that only a search states the gaps. An episode's own
+// figures need a baseline, so this matters without one.
+func (p *projection) lacksBaseline(suspects []suspect) bool {
+	const minShareDivisor = 10
+	count := 0
+	for _, candidate := range suspects {
+		if candidate.LacksBaseline {
+			count++
+		}
+	}
+	return len(p.episodes) == 0 && minShareDivisor*count >= len(p.scope.Services)
+}
+
+// listEndedSuspects returns the services of a large scope whose degradation in the request's window has ended without an
+// episode. Among thousands, some service has usually had a burst, so beside an episode only a gross one is searched.
+func (p *projection) listEndedSuspects() (suspects []suspect) {
+	for _, symptom := range p.record.Ended {
+		isListed := slices.ContainsFunc(suspects, func(other suspect) bool { return other.Service == symptom.Service })
+		if p.isLargeScope() && !p.request.Current.IsZero() && !isListed && isDefinite(symptom) &&
+			p.scope.Services[symptom.Service] != nil && !p.isMember(symptom.Service) &&
+			p.scope.Timeline.GetTimes(symptom.Cells).Overlaps(p.windows.current) &&
+			(len(p.episodes) == 0 || symptom.Evidence >= 2*detect.ClearEvidence) {
+			suspects = append(suspects, suspect{Service: symptom.Service, Evidence: symptom.Evidence})
+		}
+	}
+	return suspects
 }
 
 // hasCause reports whether the cause of plan is that of an episode, or of one of others.
@@ -78,14 +118,14 @@ func (p *projection) hasCause(plan *report.CausePlan, others []*report.CausePlan
 // isExplained reports whether an episode accounts for candidate, or the analysis has judged it by the same threshold.
 func (p *projection) isExplained(candidate suspect) bool {
 	hasSigns, graph := len(p.record.Signs[candidate.Service]) > 0, &p.scope.Graph
-	return p.scope.Services[candidate.Service] == nil || p.isMember(candidate.Service) ||
-		hasSigns && (len(p.scope.Services) > smallScopeSize || slices.ContainsFunc(graph.ListCallees(candidate.Service), p.isMember)) ||
+	return candidate.LacksBaseline || p.scope.Services[candidate.Service] == nil || p.isMember(candidate.Service) ||
+		hasSigns && (p.isLargeScope() || slices.ContainsFunc(graph.ListCallees(candidate.Service), p.isMember)) ||
 		candidate.IsAbsence && slices.ContainsFunc(graph.ListUpstream(candidate.Service), p.isMember)
 }
 
 func (p *projection) findSuspects(ctx context.Context) ([]suspect, error) {
 	task := servicesTask{MinEvidence: detect.ComputeMinEvidence(len(p.scope.Services))}
-	isLarge, windows := len(p.scope.Services) > smallScopeSize, p.windows
+	isLarge, windows := p.isLargeScope(), p.windows
 	switch {
 	case windows.baseline.IsEmpty() && (isLarge || windows.current.Start >= p.record.ObservedFromNanos):
 		return p.listRecordedSuspects(task.MinEvidence), nil
@@ -133,10 +173,18 @@ func (r reader) examineSuspects(ctx context.Context, task servicesTask) (suspect
 		if err := wire.Unmarshal(task.Argument, &totalsTask.Layout); err != nil {
 			return nil, err
 		}
-		if task.Services, err = r.listRegressedServices(ctx, totalsTask); err != nil || len(task.Services) == 0 {
-			return nil, err
+		entries, err := r.compareTotals(ctx, totalsTask)
+		task.Services, task.Partitions = nil, nil
+		for _, entry := range entries {
+			if entry.lacksBaseline {
+				suspects = append(suspects, suspect{Service: entry.service, LacksBaseline: true})
+			} else {
+				task.Services = append(task.Services, entry.service)
+			}
 		}
-		task.Partitions = nil
+		if err != nil || len(task.Services) == 0 {
+			return suspects, err
+		}
 	}
 	encodedFindings, err := detailStep.run(r, ctx, task)
 	if err != nil {
@@ -168,27 +216,3 @@ func findSuspect(findings *detect.Findings) suspect {
 }
 
 func isDefinite(symptom *detect.Symptom) bool { return !symptom.IsWarning && !symptom.IsProvisional }
-
-// layOutTotals returns the whole minutes of the baseline, and three cells of the current window or else before the tick. A
-// regression without an onset is in any of those, and so all requests of a minute with similar baselines share the result.
-func layOutTotals(windows windowPair, tickNanos int64) (layout cellLayout) {
-	const currentCellCount, longWindowNanos = 3, 20 * minute
-	baseline := model.TimeRange{Start: ceilTime(windows.baseline.Start, minute), End: model.FloorTime(windows.baseline.End, minute)}
-	if baseline.IsEmpty() {
-		middle := windows.baseline.Start/2 + windows.baseline.End/2
-		baseline = summary.AlignTimes(model.TimeRange{Start: middle, End: middle + 1}, minute)
-	}
-	step, end := minute, tickNanos-minute/2
-	if windows.current.End-windows.current.Start >= longWindowNanos {
-		step = 5 * minute
-	}
-	if windows.current.End < end-currentCellCount*step {
-		end = windows.current.End
-	}
-	end = max(model.FloorTime(end, step), ceilTime(baseline.End, step)+step)
-	current := model.TimeRange{Start: max(end-currentCellCount*step, ceilTime(baseline.End, step)), End: end}
-	layout.Grids = divideRange(baseline, len(cellSteps)-1)
-	layout.CurrentStart = layout.Grids.CountCells()
-	layout.Grids = append(layout.Grids, summary.NewGrid(current, step))
-	return layout
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/totals"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -18,12 +19,13 @@ var minLargeScopeEvidence = detect.ComputeMinEvidence(smallScopeSize)
 var (
 	// vectorExamination has the totals of each service in one cell, which serve every window with that cell.
 	vectorExamination = examination{"totals", reader.buildVectors}
-	// regressionExamination has an entry for each service whose totals differ between the windows of a layout.
+	// regressionExamination has an entry for each service whose totals are worse in the current window of a
+	// layout, or that lacks a baseline.
 	regressionExamination = examination{"regressions", reader.compareVectors}
 )
 
-// listRegressedServices returns those of the services of task whose totals are worse in the current window.
-func (r reader) listRegressedServices(ctx context.Context, task servicesTask) (names []string, _ error) {
+// compareTotals returns the entries of the regressionExamination for the services of task.
+func (r reader) compareTotals(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
 	partitionTask := servicesTask{Partitions: task.Partitions, Layout: task.Layout, MinEvidence: task.MinEvidence}
 	if len(task.Services) > 0 { // Scopes of all sizes share the entries of the lowest threshold.
 		partitionTask.MinEvidence = minLargeScopeEvidence
@@ -33,12 +35,9 @@ func (r reader) listRegressedServices(ctx context.Context, task servicesTask) (n
 		partitionTask.Partitions = slices.Compact(slices.Sorted(slices.Values(partitionTask.Partitions)))
 	}
 	lists, err := regressionExamination.loadEntries(ctx, r, partitionTask)
-	for _, entry := range slices.Concat(lists...) {
-		if len(task.Services) == 0 || slices.Contains(task.Services, entry.service) {
-			names = append(names, entry.service)
-		}
-	}
-	return names, err
+	return slices.DeleteFunc(slices.Concat(lists...), func(entry findingsEntry) bool {
+		return len(task.Services) > 0 && !slices.Contains(task.Services, entry.service)
+	}), err
 }
 
 func (r reader) buildVectors(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
@@ -61,13 +60,20 @@ func (r reader) loadVectors(ctx context.Context, task servicesTask) ([][][]findi
 	})
 }
 
+// vectorStep computes the vectors of each cell of a layout ahead of the requests that compare them.
+var vectorStep = remoteStep[struct{}]{"investigate.totals.1",
+	func(r reader, ctx context.Context, task servicesTask) ([]struct{}, error) {
+		_, err := r.loadVectors(ctx, task)
+		return nil, err
+	}}
+
 func (r reader) compareVectors(ctx context.Context, task servicesTask) (regressed []findingsEntry, _ error) {
 	entriesByCell, err := r.loadVectors(ctx, task)
 	if err != nil {
 		return nil, err
 	}
 	cells := make([]totals.Cell, len(entriesByCell))
-	hasRegression := func(partitionIndex int, service string) bool {
+	loadCells := func(partitionIndex int, service string) {
 		for cell := range cells {
 			times := task.Layout.Grids.GetCellTimes(cell)
 			cells[cell] = totals.Cell{Seconds: time.Duration(times.End - times.Start).Seconds()}
@@ -75,13 +81,14 @@ func (r reader) compareVectors(ctx context.Context, task servicesTask) (regresse
 				cells[cell].Vector = entry.totals
 			}
 		}
-		return totals.HasRegression(cells, task.Layout.CurrentStart, task.MinEvidence)
 	}
 	err = admission.Run(ctx, func(context.Context) error {
 		for partitionIndex := range task.Partitions {
-			for _, service := range listBaselineServices(entriesByCell[:task.Layout.CurrentStart], partitionIndex) {
-				if hasRegression(partitionIndex, service) {
-					regressed = append(regressed, findingsEntry{service: service})
+			for _, service := range listPartitionServices(entriesByCell, partitionIndex) {
+				loadCells(partitionIndex, service)
+				lacksBaseline := totals.LacksBaseline(cells, task.Layout.CurrentStart)
+				if lacksBaseline || totals.HasRegression(cells, task.Layout.CurrentStart, task.MinEvidence) {
+					regressed = append(regressed, findingsEntry{service: service, lacksBaseline: lacksBaseline})
 				}
 			}
 		}
@@ -90,7 +97,7 @@ func (r reader) compareVectors(ctx context.Context, task servicesTask) (regresse
 	return regressed, err
 }
 
-func listBaselineServices(entriesByCell [][][]findingsEntry, partitionIndex int) (names []string) {
+func listPartitionServices(entriesByCell [][][]findingsEntry, partitionIndex int) (names []string) {
 	for _, lists := range entriesByCell {
 		for _, entry := range lists[partitionIndex] {
 			names = append(names, entry.service)
@@ -98,4 +105,37 @@ func listBaselineServices(entriesByCell [][][]findingsEntry, partitionIndex int)
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// layOutTotals returns the whole minutes of the baseline, and the cells of selectCurrentTotals that follow them. All
+// requests of a minute with similar baselines share those.
+func layOutTotals(windows windowPair, tickNanos int64) (layout cellLayout) {
+	baseline := model.TimeRange{Start: ceilTime(windows.baseline.Start, minute), End: model.FloorTime(windows.baseline.End, minute)}
+	if baseline.IsEmpty() {
+		middle := windows.baseline.Start/2 + windows.baseline.End/2
+		baseline = summary.AlignTimes(model.TimeRange{Start: middle, End: middle + 1}, minute)
+	}
+	cells := selectCurrentTotals(windows.current, tickNanos)
+	current := cells.GetTimes()
+	current.Start = max(current.Start, ceilTime(baseline.End, cells.StepNanos))
+	current.End = max(current.End, current.Start+cells.StepNanos)
+	layout.Grids = divideRange(baseline, len(cellSteps)-1)
+	layout.CurrentStart = layout.Grids.CountCells()
+	layout.Grids = append(layout.Grids, summary.NewGrid(current, cells.StepNanos))
+	return layout
+}
+
+// selectCurrentTotals returns the last three settled cells before the tick or, if current has ended before those, of current.
+// A regression without an onset is in any cells.
+func selectCurrentTotals(current model.TimeRange, tickNanos int64) summary.Grid {
+	const cellCount, longWindowNanos = 3, 20 * minute
+	step, end := minute, tickNanos-minute/2
+	if current.End-current.Start >= longWindowNanos {
+		step = 5 * minute
+	}
+	if current.End < end-cellCount*step {
+		end = current.End
+	}
+	end = model.FloorTime(end, step)
+	return summary.NewGrid(model.TimeRange{Start: end - cellCount*step, End: end}, step)
 }

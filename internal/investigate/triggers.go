@@ -25,7 +25,9 @@ type changeStage struct{ *screenStage }
 // loadChanges sets the Changes of the scope, and the Contrast.Onset of the first few of incidents.
 func (a *changeStage) loadChanges(ctx context.Context, incidents []*explain.Incident) error {
 	const maxDatedCount = 8
-	incidents = incidents[:min(len(incidents), maxDatedCount)]
+	if !a.followUp.isStanding {
+		incidents = incidents[:min(len(incidents), maxDatedCount)]
+	}
 	onsets := make([]model.TimeRange, len(incidents))
 	err := admission.CallAll(ctx, func(ctx context.Context) error { return a.collectChanges(ctx, incidents) },
 		func(ctx context.Context) error {
@@ -76,12 +78,13 @@ func (a *changeStage) listReleases(incidents []*explain.Incident) (releases []ch
 	return releases
 }
 
-// addChangeNotes records why list, the result of lookup, can lack a trigger. The scope has its own coverage.
+// addChangeNotes records why list, the result of lookup, can lack a trigger. The scope has its own coverage, but
+// the scope of a projection can lack a tool that the fleet has.
 func (a *changeStage) addChangeNotes(ctx context.Context, lookup changes.Lookup, list changeList) error {
 	if list.IsTruncated {
 		a.notes = append(a.notes, "Too many records before the onset can be changes, so only the likeliest were read.")
 	}
-	tools := slices.DeleteFunc(list.Tools, func(name string) bool { return a.scope.Services[name] != nil })
+	tools := slices.DeleteFunc(list.Tools, func(name string) bool { return a.scope.Services[name] != nil && !a.followUp.isStanding })
 	if len(tools) == 0 {
 		return nil
 	}
@@ -90,7 +93,9 @@ func (a *changeStage) addChangeNotes(ctx context.Context, lookup changes.Lookup,
 	for _, entry := range entries {
 		if entry.Signal == model.Logs && report.IsLate(&entry, times.End) {
 			note := report.DescribeLateTool(entry.Service, entry.DeliveredWithoutStops)
-			a.notes, a.triggerNotes = append(a.notes, note), append(a.triggerNotes, note)
+			if a.triggerNotes = append(a.triggerNotes, note); a.scope.Services[entry.Service] == nil {
+				a.notes = append(a.notes, note)
+			}
 		}
 	}
 	return err

@@ -25,6 +25,7 @@ type coordinator struct {
 	afterEpoch *catalog.Epoch
 	// distinctSpans, unless it is nil, replaces the rows of the epoch.
 	distinctSpans []*block.Block
+	hasReplicas   bool // For the Result.
 }
 
 func (e *Engine) newCoordinator(ctx context.Context, snapshot catalog.Snapshot, program *scan.Program) *coordinator {

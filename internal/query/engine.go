@@ -141,7 +141,7 @@ func (e *Engine) Execute(ctx context.Context, snapshot catalog.Snapshot, request
 	if err != nil {
 		return nil, err
 	}
-	if next.afterKey != nil {
+	if result.HasReplicas = c.hasReplicas; next.afterKey != nil {
 		result.NextCursor = next.encode()
 	}
 	return result, nil

@@ -63,7 +63,7 @@ func (c *coordinator) assembleDeduplicatedPage(
 		return rows, nextKey, nextSkipCount, err
 	}
 	c.memory.ReleaseAll()
-	shape.RejectsReplicas = false
+	shape.RejectsReplicas, c.hasReplicas = false, true
 	if shape.Replicas, err = c.selectReplicas(ctx, times); err == nil {
 		c.program, err = c.engine.compileShape(shape)
 	}

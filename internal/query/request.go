@@ -144,6 +144,8 @@ type Result struct {
 	Snapshot   string
 	Rows       []Row
 	NextCursor string
+	// HasReplicas means that Rows also depend on the points outside the request's range, within AddReplicaMargin.
+	HasReplicas bool `json:"-"`
 }
 
 // Row is one record or group.

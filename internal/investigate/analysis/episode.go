@@ -164,11 +164,11 @@ func listNamedServices(diagnosis *attribution.Diagnosis) map[string]bool {
 	return isNamed
 }
 
-// Restrict returns e as a request about scope sees it, without the members outside scope, or nil if it has no other.
-// isMeasurable is false if only records outside scope show the fault.
-func (e *Episode) Restrict(scope *localize.Scope) (_ *Episode, isMeasurable bool) {
+// Restrict returns e as a request about scope sees it, without the members outside scope, or nil if it does not reach scope.
+// The records that show the fault itself can be outside scope, as those of another caller of a dependency are.
+func (e *Episode) Restrict(scope *localize.Scope) *Episode {
 	if scope.Root == "" {
-		return e, true
+		return e
 	}
 	isOutside := func(symptom *detect.Symptom) bool { return scope.Services[symptom.Service] == nil }
 	restricted, diagnosis, candidate := *e, *e.Diagnosis, *e.Diagnosis.Candidate
@@ -177,24 +177,14 @@ func (e *Episode) Restrict(scope *localize.Scope) (_ *Episode, isMeasurable bool
 		return isOutside(link.Symptom)
 	})
 	diagnosis.PossibleEffects = slices.DeleteFunc(slices.Clone(diagnosis.PossibleEffects), isOutside)
-	candidate.CallPaths = slices.DeleteFunc(slices.Clone(candidate.CallPaths), func(callPath *localize.CallPath) bool {
-		return scope.Services[callPath.Service] == nil
-	})
-	switch {
+	switch fault := e.Diagnosis.GetSymptom(); {
 	case len(candidate.Links) == 0:
-		return nil, true
-	case len(candidate.CallPaths) > 0, len(e.Diagnosis.CallPaths) == 0 && !isOutside(e.Diagnosis.GetSymptom()):
-		return &restricted, true
+		return nil
+	case !isOutside(fault):
+	case candidate.IsProvisional() && !slices.Contains(scope.Graph.ListDownstream(scope.Root), candidate.Service):
+		return nil
+	case len(candidate.CallPaths) == 0:
+		candidate.Links = slices.Insert(candidate.Links, 0, localize.Link{Symptom: fault, Share: 1})
 	}
-	// The calls of any service measure a dependency as a whole.
-	index := slices.IndexFunc(candidate.Links, func(link localize.Link) bool {
-		return link.IsOutbound && link.IsTraceable() && link.Peer == diagnosis.Service
-	})
-	if index < 0 || diagnosis.Kind != attribution.KindDependency || diagnosis.Separator != nil {
-		return &restricted, false
-	}
-	calls := candidate.Links[index]
-	candidate.Links = slices.Insert(slices.Delete(candidate.Links, index, index+1), 0, calls)
-	restricted.Levels = &Levels{calls.Baseline, calls.Current}
-	return &restricted, true
+	return &restricted
 }

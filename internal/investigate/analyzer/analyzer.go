@@ -163,6 +163,6 @@ func (a *Analyzer) publishRecord(
 func (a *Analyzer) prefetchEvidence(ctx context.Context, snapshot catalog.Snapshot, record, previous *analysis.Record) {
 	defer prometheus.NewTimer(a.prefetchDurations).ObserveDuration()
 	a.runTask(ctx, snapshot.Tenant, func(ctx context.Context) error {
-		return a.Engine.PrefetchEvidence(ctx, snapshot, record, previous)
+		return a.Engine.Prefetch(ctx, snapshot, record, previous)
 	})
 }

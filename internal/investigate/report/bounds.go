@@ -136,7 +136,9 @@ func (a *Analysis) describeLimits() (text string) {
 	text = fmt.Sprintf(" %s had at most %s. The smallest detectable change", typical.Service,
 		joinClauses(clauses, "and"))
 	extent := " Those limits are for the sum of all requests in the whole window."
-	if a.Current.End-a.Current.Start > int64(bounds.MinChangeDuration) {
+	if !a.BoundedTimes.IsEmpty() {
+		extent = " Those limits are for the sum of all requests " + formatTimes(a.BoundedTimes) + ", against the time before."
+	} else if a.Current.End-a.Current.Start > int64(bounds.MinChangeDuration) {
 		text += fmt.Sprintf(" of %d minutes", bounds.MinChangeDuration/time.Minute)
 		extent = " Those limits are for the sum of all requests."
 	}

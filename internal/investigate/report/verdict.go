@@ -33,6 +33,8 @@ type Analysis struct {
 	Notes, Omissions []string
 	// Bounds are the measurements of the services in scope, sorted by service. A result without a cause needs them.
 	Bounds []*bounds.Result
+	// BoundedTimes, if not empty, is the window of Bounds, which contains Current.
+	BoundedTimes model.TimeRange
 	// NamedServices are those in which the symptom of the request was examined.
 	NamedServices []string
 	// Expiry, if not empty, is the omission that names the signals that have expired in a requested window.

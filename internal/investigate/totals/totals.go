@@ -172,6 +172,15 @@ func findLeastKey(cells []Cell) (key uint32, exists bool) {
 	return key, exists
 }
 
+// LacksBaseline reports whether the cells from currentStart on have records or request spans, and the others have none.
+func LacksBaseline(cells []Cell, currentStart int) bool {
+	hasRecords := func(cell Cell) bool { return len(cell.Vector) > 0 }
+	hasRequests := func(cell Cell) bool { return cell.takeSample(requestSeed<<kindBits|uint32(failureShare)).Weight > 0 }
+	baseline, current := cells[:currentStart], cells[currentStart:]
+	return slices.ContainsFunc(current, hasRecords) && !slices.ContainsFunc(baseline, hasRecords) ||
+		slices.ContainsFunc(current, hasRequests) && !slices.ContainsFunc(baseline, hasRequests)
+}
+
 // HasRegression reports whether a series is worse by its margin in every cell from currentStart on than in every earlier
 // one, which no burst achieves, and whether its sums differ by minEvidence. It consumes cells.
 func HasRegression(cells []Cell, currentStart int, minEvidence float64) bool {
