@@ -96,7 +96,7 @@ func TestAMetricResultHasLaterPointsInItsKeyOnlyWithReplicas(t *testing.T) {
 			if err != nil || rows[0][0].Values[0] != 1 {
 				t.Fatalf("rows=%v, err=%v, expected a count of 1", rows, err)
 			}
-			missCounts = append(missCounts, int64(engine.results.GetStatistics().MissCount))
+			missCounts = append(missCounts, engine.results.GetStatistics().MissCount)
 		}
 		if isRepeated := missCounts[1] > missCounts[0]; isRepeated != query.IsReplicaField(labelKey) {
 			t.Errorf("label=%s: miss_counts=%v after a point 10 s after the range", labelKey, missCounts)

@@ -152,7 +152,8 @@ func (p *projection) listRecordedSuspects(minEvidence float64) (suspects []suspe
 			if !p.request.Current.IsZero() {
 				isCurrent = sign.Times.Overlaps(p.windows.current)
 			}
-			if isCurrent && !(sign.IsOngoing && p.isFleetWide) {
+			isJudged := sign.IsOngoing && p.isFleetWide // By the same threshold.
+			if isCurrent && !isJudged {
 				evidence = max(evidence, sign.Evidence)
 			}
 		}
@@ -207,8 +208,8 @@ func findSuspect(findings *detect.Findings) suspect {
 	found := suspect{Service: findings.Service}
 	for _, symptom := range findings.Symptoms {
 		isAbsence := symptom.Kind == detect.Throughput || symptom.Kind == detect.MissingLogs
-		if isDefinite(&symptom) && symptom.Evidence > found.Evidence &&
-			!(isAbsence && symptom.HasOnset && symptom.IsOngoing) && !symptom.NeedsOnset {
+		canBeLate := isAbsence && symptom.HasOnset && symptom.IsOngoing
+		if isDefinite(&symptom) && symptom.Evidence > found.Evidence && !canBeLate && !symptom.NeedsOnset {
 			found.Evidence, found.IsAbsence = symptom.Evidence, isAbsence
 		}
 	}

@@ -43,6 +43,9 @@ var tests = [1 << kindBits]changepoint.Test{
 	availability:   {IsDecrease: true, MinRatio: detect.RateRatio},
 }
 
+// templateKinds omits the warnings, which are no degradation.
+var templateKinds = map[summary.Severity]kind{summary.SeverityError: errorRate, summary.SeverityInfo: lostRate}
+
 // series is a changepoint.Sample of 12 bytes. A rate has no weight, because a cell without it counts as zero.
 type series struct {
 	key         uint32
@@ -96,10 +99,8 @@ func BuildVector(timeline *changepoint.Timeline, rollups *summary.Summary) (vect
 	}
 	for _, template := range rollups.Templates {
 		hash, count := xxh3.HashStringSeed(template.Text, templateSeed), changepoint.Sample{Sum: float64(template.Cells[0])}
-		if template.Severity == summary.SeverityError {
-			vector.addSeries(hash, errorRate, count)
-		} else if template.Severity == summary.SeverityInfo {
-			vector.addSeries(hash, lostRate, count)
+		if templateKind, isCompared := templateKinds[template.Severity]; isCompared {
+			vector.addSeries(hash, templateKind, count)
 		}
 	}
 	for _, metric := range metrics.ListBoundedSeries(timeline, rollups) {
