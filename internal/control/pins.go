@@ -98,9 +98,9 @@ func (c *snapshotService) Pin(ctx context.Context, tenant string, commitTokens [
 	return c.state.GetSnapshot(tenant, request.reference)
 }
 
-// RunPinned is Pin without commit tokens, and calls read while the pin commits. read gets an unpinned snapshot with the
-// same content as the pin, and so with another ID. If a seal precedes the pin after all, that call is canceled, and read
-// is called again with the pin. RunPinned returns the error of its last call, and the pin also after such an error.
+// RunPinned is Pin without commit tokens, and calls read while the pin commits. read gets an unpinned snapshot of the
+// same epoch, whose ID resolves for as long as the pin's. If a seal precedes the pin, that call is canceled, and read is
+// called again with the pin. RunPinned returns the error or panic of its last call, and the pin also in that case.
 func (c *snapshotService) RunPinned(
 	ctx context.Context, tenant string, read func(context.Context, catalog.Snapshot) error,
 ) (pinned catalog.Snapshot, _ error) {
@@ -128,8 +128,7 @@ func (c *snapshotService) RunPinned(
 	if pinning.Wait(); pinErr != nil {
 		return catalog.Snapshot{}, pinErr
 	}
-	// The unpinned ID ends after catalog.RecentEpochLifetime.
-	if !isPreviewValid || model.HasCode(readErr, model.CodeGone) {
+	if !isPreviewValid {
 		readErr = callRead(ctx, pinned)
 	}
 	return pinned, readErr

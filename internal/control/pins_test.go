@@ -67,7 +67,7 @@ func TestRunPinnedEndsWithAReadOfThePinnedEpoch(t *testing.T) {
 					WallTime: time.Now().UnixNano(),
 				}}))
 			}
-			return 2
+			return 3
 		}
 		var reads []catalog.Snapshot
 		pinned, err := node.RunPinned(t.Context(), "tenant", func(ctx context.Context, snapshot catalog.Snapshot) error {
@@ -84,8 +84,12 @@ func TestRunPinnedEndsWithAReadOfThePinnedEpoch(t *testing.T) {
 			t.Errorf("seals_first=%t: reads=%v for pinned=%v", sealsFirst, reads, pinned)
 		}
 	}
-	node.options.GetMaxPins = func(string) int { return 2 }
-	_, err := node.RunPinned(t.Context(), "tenant", func(context.Context, catalog.Snapshot) error { return nil })
+	node.options.GetMaxPins = func(string) int { return 3 }
+	pinned, err := node.RunPinned(t.Context(), "tenant", func(context.Context, catalog.Snapshot) error { panic("a bug") })
+	if err == nil || pinned.ID == "" {
+		t.Errorf("after a panic, RunPinned returned pinned=%v and error=%v, expected both", pinned, err)
+	}
+	_, err = node.RunPinned(t.Context(), "tenant", func(context.Context, catalog.Snapshot) error { return nil })
 	if !model.HasCode(err, model.CodeRateLimited) {
 		t.Errorf("RunPinned beyond the quota returned error=%v", err)
 	}

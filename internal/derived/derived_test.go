@@ -43,7 +43,7 @@ func storeReport(t *testing.T, rules *redact.Masker, erasureMaskers ...*redact.M
 	if _, err := store.Put(t.Context(), "tenant", &report.Result{
 		Service: "checkout", Summary: "Requests with user.name=Asha Rao fail.",
 		Causes: []report.Cause{{Attributes: map[string]any{"user.name": "Asha Rao"}}},
-	}); err != nil {
+	}, ""); err != nil {
 		t.Fatal(err)
 	}
 	return text

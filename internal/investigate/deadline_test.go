@@ -137,7 +137,7 @@ func TestDeadlineIncludesTheAttemptsToStoreAResult(t *testing.T) {
 				},
 			})
 			receivedAt := time.Now().Add(-testCase.age)
-			_, err := service.storeResult(t.Context(), "tenant", new(report.Result), receivedAt)
+			_, err := service.storeResult(t.Context(), "tenant", new(report.Result), "", receivedAt)
 			isRefused := model.HasCode(err, model.CodeRateLimited) && time.Since(receivedAt) == testCase.expectedAge
 			if testCase.expectedAge == 0 && err != nil || testCase.expectedAge > 0 && !isRefused {
 				t.Errorf("error=%v at age=%s with %+v", err, time.Since(receivedAt), testCase)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -42,9 +43,13 @@ type pinCounter struct {
 	pinCount int
 }
 
-func (p *pinCounter) Pin(context.Context, string, []model.LogPosition) (catalog.Snapshot, error) {
+func (p *pinCounter) RunPinned(
+	ctx context.Context, _ string, read func(context.Context, catalog.Snapshot) error,
+) (pinned catalog.Snapshot, err error) {
+	defer admission.RecoverPanic(&err)
 	p.pinCount++
-	return catalog.Snapshot{}, nil
+	pinned.ID = "pin"
+	return pinned, read(ctx, pinned)
 }
 
 func (p *pinCounter) Release(context.Context, string, string) error {

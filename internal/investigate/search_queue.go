@@ -69,19 +69,23 @@ type searchTurn struct {
 
 type searchTurnKey struct{}
 
-// startRequest returns the context under which waitForTurn queues an investigation of service, and the function that ends its
-// turn. During a lasting overload, it refuses at once if a search of that service waits, so that the refusal costs no pin.
-func (s *searchQueues) startRequest(ctx context.Context, tenant, service string) (_ context.Context, finish func(), _ error) {
+// checkRequest refuses at once during a lasting overload if a search of service waits, so that the refusal costs no pin.
+func (s *searchQueues) checkRequest(tenant, service string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasService := func(turn *searchTurn) bool { return turn.service == service }
 	for _, kind := range [...]searchKind{{tenant, false}, {tenant, true}} {
 		if queue := s.queues[kind]; queue != nil && queue.isRefusing() && slices.ContainsFunc(queue.waiting, hasService) {
-			return nil, nil, queue.refuseSearch(kind)
+			return queue.refuseSearch(kind)
 		}
 	}
+	return nil
+}
+
+// startTurn returns the context under which waitForTurn queues an analysis of service, and the function that ends its turn.
+func (s *searchQueues) startTurn(ctx context.Context, tenant, service string) (_ context.Context, finish func()) {
 	turn := &searchTurn{owner: s, tenant: tenant, service: service, decided: make(chan struct{}), granted: make(chan struct{})}
-	return context.WithValue(ctx, searchTurnKey{}, turn), turn.release, nil
+	return context.WithValue(ctx, searchTurnKey{}, turn), turn.release
 }
 
 // waitForTurn returns once the investigation of ctx may search, or CodeRateLimited. Only its first call waits. Work without

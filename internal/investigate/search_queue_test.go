@@ -63,8 +63,9 @@ func (c *simulatedCluster) startRequest(t *testing.T, kind requestKind, bucketDe
 func (c *simulatedCluster) runRequest(t *testing.T, kind requestKind, bucketDelay, cpuTime time.Duration) error {
 	const sliceDuration = 10 * time.Millisecond
 	startTime, durations := time.Now(), c.refusalDelays
-	ctx, endTurn, err := c.searches.startRequest(t.Context(), "tenant", string(kind))
+	err := c.searches.checkRequest("tenant", string(kind))
 	if err == nil {
+		ctx, endTurn := c.searches.startTurn(t.Context(), "tenant", string(kind))
 		_, err = runWithDeadline(ctx, &c.deadlines, "tenant", startTime, func(ctx context.Context) (*struct{}, error) {
 			defer endTurn()
 			if kind != cheapRequest {
@@ -202,11 +203,11 @@ func TestOnlyExpensiveSearchesTakeATurn(t *testing.T) {
 		searches := searchQueues{queues: map[searchKind]*searchQueue{
 			{"tenant", false}: {refusedAt: time.Now(), waiting: waiting}, {"tenant", true}: {refusedAt: time.Now(), waiting: waiting},
 		}}
-		ctx, endTurn, err := searches.startRequest(t.Context(), "tenant", service)
-		if err != nil {
+		if err := searches.checkRequest("tenant", service); err != nil {
 			t.Fatal(err)
 		}
-		_, err = engine.Analyze(ctx, getTelemetrySnapshot(), Request{Service: service})
+		ctx, endTurn := searches.startTurn(t.Context(), "tenant", service)
+		_, err := engine.Analyze(ctx, getTelemetrySnapshot(), Request{Service: service})
 		if endTurn(); model.HasCode(err, model.CodeRateLimited) != expectsTurn || !expectsTurn && err != nil {
 			t.Errorf("service=%q: error=%v, expects_turn=%t", service, err, expectsTurn)
 		}

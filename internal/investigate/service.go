@@ -29,7 +29,7 @@ const (
 
 // Snapshots is the part of control.Client that a Service uses.
 type Snapshots interface {
-	Pin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (catalog.Snapshot, error)
+	RunPinned(ctx context.Context, tenant string, read func(context.Context, catalog.Snapshot) error) (catalog.Snapshot, error)
 	Release(ctx context.Context, tenant, id string) error
 	resultstore.Snapshots
 }
@@ -124,36 +124,35 @@ func (s *Service) coordinateInvestigation(
 		receivedAt = time.Now()
 		endStep(ctx, "wait")
 	}
-	ctx, endTurn, err := s.searches.startRequest(ctx, tenant, request.Service)
-	if err != nil {
+	if err := s.searches.checkRequest(tenant, request.Service); err != nil {
 		return nil, err
 	}
-	var ownPin *catalog.Snapshot
+	var ownPin catalog.Snapshot
 	defer func() {
-		if err != nil && ownPin != nil {
-			s.releasePin(ctx, *ownPin)
+		if err != nil && ownPin.ID != "" {
+			s.releasePin(ctx, ownPin)
 		}
 	}()
 	defer admission.RecoverPanic(&err)
 	var startTime time.Time
-	result, err := runWithDeadline(ctx, &s.deadlines, tenant, receivedAt, func(ctx context.Context) (*report.Result, error) {
-		snapshot, err := s.acquireSnapshot(ctx, tenant, request)
-		if err != nil {
-			return nil, err
-		}
-		if request.Snapshot == "" {
-			ownPin = &snapshot
-		}
-		endStep(ctx, "pin")
-		startTime = time.Now()
-		defer endTurn()
-		return s.Analyze(ctx, snapshot, request)
+	result, err := runWithDeadline(ctx, &s.deadlines, tenant, receivedAt, func(ctx context.Context) (result *report.Result, err error) {
+		ownPin, err = s.runUnderSnapshot(ctx, tenant, request.Snapshot, func(ctx context.Context, snapshot catalog.Snapshot) (err error) {
+			endStep(ctx, "pin")
+			startTime = time.Now()
+			ctx, endTurn := s.searches.startTurn(ctx, tenant, request.Service)
+			defer endTurn()
+			if result, err = s.Analyze(ctx, snapshot, request); err == nil {
+				endStep(ctx, "report")
+			}
+			return err
+		})
+		return result, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	endStep(ctx, "report")
-	encodedMessage, err = s.storeResult(ctx, tenant, result, receivedAt)
+	endStep(ctx, "pin") // The part of its commit that the analysis has not overlapped.
+	encodedMessage, err = s.storeResult(ctx, tenant, result, cmp.Or(ownPin.ID, result.Snapshot), receivedAt)
 	endStep(ctx, "store")
 	s.durations.WithLabelValues(result.Verdict).Observe(time.Since(startTime).Seconds())
 	return encodedMessage, err
@@ -161,10 +160,10 @@ func (s *Service) coordinateInvestigation(
 
 // storeResult is resultstore.Store.Put, whose attempts on slow shards can take over a minute, within requestTimeout.
 func (s *Service) storeResult(
-	ctx context.Context, tenant string, result *report.Result, receivedAt time.Time,
+	ctx context.Context, tenant string, result *report.Result, snapshotID string, receivedAt time.Time,
 ) (encodedMessage json.RawMessage, err error) {
 	err = s.deadlines.runUntilOverdue(ctx, receivedAt, func(ctx context.Context) (err error) {
-		encodedMessage, err = s.Results.Put(ctx, tenant, result)
+		encodedMessage, err = s.Results.Put(ctx, tenant, result, snapshotID)
 		return err
 	})
 	return encodedMessage, err
@@ -185,12 +184,18 @@ func (s *Service) releasePin(ctx context.Context, snapshot catalog.Snapshot) {
 	}
 }
 
-func (s *Service) acquireSnapshot(ctx context.Context, tenant string, request Request) (catalog.Snapshot, error) {
-	if request.Snapshot != "" {
-		snapshot, err := s.snapshots.ResolveSnapshot(ctx, tenant, request.Snapshot)
-		return snapshot, cmp.Or(err, snapshot.CheckRules(catalog.ReadInvestigation))
+// runUnderSnapshot calls read under the snapshot id. For an empty id, it is control.Client.RunPinned.
+func (s *Service) runUnderSnapshot(
+	ctx context.Context, tenant, id string, read func(context.Context, catalog.Snapshot) error,
+) (newPin catalog.Snapshot, _ error) {
+	if id == "" {
+		return s.snapshots.RunPinned(ctx, tenant, read)
 	}
-	return s.snapshots.Pin(ctx, tenant, nil)
+	snapshot, err := s.snapshots.ResolveSnapshot(ctx, tenant, id)
+	if err := cmp.Or(err, snapshot.CheckRules(catalog.ReadInvestigation)); err != nil {
+		return catalog.Snapshot{}, err
+	}
+	return catalog.Snapshot{}, read(ctx, snapshot)
 }
 
 // waitForCoverage returns once no source in scope is still due to cover the current window, or when ctx ends. It treats

@@ -2,6 +2,7 @@
 package resultstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -65,10 +66,15 @@ func insertID(data []byte, id string) json.RawMessage {
 
 // Put commits result to a shard log and returns its JSON. The ID is the record's key, which starts with its
 // time, and the commit token, so that any node can wait for the record and read it without a search.
-func (s *Store) Put(ctx context.Context, tenant string, result *report.Result) (json.RawMessage, error) {
+// snapshotID replaces result.Snapshot, also in the queries of the evidence.
+func (s *Store) Put(ctx context.Context, tenant string, result *report.Result, snapshotID string) (json.RawMessage, error) {
 	data, err := json.Marshal(result)
 	if err != nil {
 		return nil, fmt.Errorf("encode the result: %w", err)
+	}
+	if snapshotID != result.Snapshot {
+		const prefix = `"snapshot":"` // No string can contain it, because JSON escapes its quotes.
+		data = bytes.ReplaceAll(data, []byte(prefix+result.Snapshot+`"`), []byte(prefix+snapshotID+`"`))
 	}
 	createdAt := s.Clock.GetTime().UnixNano()
 	var keyBuffer [keyBytes]byte

@@ -1,7 +1,9 @@
 package resultstore
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math"
 	"strings"
@@ -10,9 +12,24 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/ingest"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/querytest"
 )
+
+func TestPutReplacesTheSnapshotButNoQuoteOfIt(t *testing.T) {
+	store := Store{Write: func(context.Context, ingest.Request) (ingest.Result, error) { return ingest.Result{}, nil }}
+	const query = `{"snapshot":"a1"}`
+	data, err := store.Put(t.Context(), "tenant", &report.Result{
+		Snapshot: "a1", Summary: query, Causes: []report.Cause{{Evidence: []report.Evidence{{Query: []byte(query)}}}},
+	}, "b2")
+	var result report.Result
+	if err := cmp.Or(err, json.Unmarshal(data, &result)); err != nil || result.Snapshot != "b2" || result.Summary != query ||
+		string(result.Causes[0].Evidence[0].Query) != `{"snapshot":"b2"}` {
+		t.Errorf("Put returned result=%s and error=%v", data, err)
+	}
+}
 
 type fixedSnapshots struct{ Snapshots }
 
