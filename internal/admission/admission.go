@@ -135,8 +135,9 @@ type Request struct {
 	class      Class
 	tenant     string
 	origin     originID     // Zero unless it is part of an investigation of a tenant.
-	signal     model.Signal // Zero unless class is Ingest or Upload.
-	account    Account      // For Reserve.
+	signal     model.Signal // Zero unless isBatch.
+	isBatch    bool
+	account    Account // For Reserve.
 	// The sums of its accounts, apart from and for UseMemory. The pool's mutex guards them.
 	heldBytes, workingBytes int64
 }
@@ -185,12 +186,13 @@ func (c *Controller) Start(ctx context.Context, class Class, tenant string) (con
 	return startedScope, startedScope.request
 }
 
-// StartBatch is Start for Ingest and Upload, in which the signals of a tenant also share memory fairly.
+// StartBatch is Start for Ingest and Upload, in which the signals of a tenant also share memory fairly. In another
+// class, the batch waits for a CPU slot within IngestQueueLimits.
 func (c *Controller) StartBatch(
 	ctx context.Context, class Class, tenant string, signal model.Signal,
 ) (context.Context, *Request) {
 	ctx, request := c.Start(ctx, class, tenant)
-	request.signal = signal
+	request.signal, request.isBatch = signal, true
 	return ctx, request
 }
 

@@ -218,7 +218,7 @@ type QueueLimits struct {
 
 func (l *QueueLimits) checkStandingDelay(q *fairQueue, tenant string) error {
 	if delay := q.getStandingDelay(tenant); l.MaxStandingDelay > 0 && delay > l.MaxStandingDelay {
-		return l.newRefusal(tenant, delay)
+		return l.NewRefusal(tenant, delay)
 	}
 	return nil
 }
@@ -231,7 +231,8 @@ func (l *QueueLimits) startTimeout() <-chan time.Time {
 	return time.After(l.Timeout)
 }
 
-func (l *QueueLimits) newRefusal(tenant string, delay time.Duration) error {
+// NewRefusal returns the error for a waiter of tenant whose queue has delay.
+func (l *QueueLimits) NewRefusal(tenant string, delay time.Duration) error {
 	return model.Errorf(model.CodeRateLimited, "tenant=%q exceeds a node's capacity: its queue for %s has delay=%s",
 		tenant, l.Resource, delay.Round(time.Millisecond))
 }

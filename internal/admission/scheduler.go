@@ -29,7 +29,7 @@ const (
 
 // IngestQueueLimits applies to each queue in which a batch waits.
 var IngestQueueLimits = QueueLimits{
-	Resource: "committing batches", MaxStandingDelay: 500 * time.Millisecond, Timeout: 2 * time.Second,
+	Resource: "committing batches", MaxStandingDelay: 900 * time.Millisecond, Timeout: 2 * time.Second,
 }
 
 // scheduler grants the CPU slots. Go's scheduler has no priorities, and polls the network only every 10 ms unless a
@@ -99,6 +99,16 @@ func (s *scheduler) hasWaiters(class Class) bool {
 	return s.classes[class].waiterCount > 0
 }
 
+// GetIngestDelay returns for how long the next batch of tenant has waited for a CPU slot, or 0 if none waits.
+func (c *Controller) GetIngestDelay(tenant string) time.Duration {
+	if c == nil {
+		return 0
+	}
+	c.scheduler.mutex.Lock()
+	defer c.scheduler.mutex.Unlock()
+	return c.scheduler.classes[Ingest].getStandingDelay(tenant)
+}
+
 // countSharedSlotsLocked returns the number of shared slots that class has to wait for, and how many of those are of
 // Flush or a background class.
 func (s *scheduler) countSharedSlotsLocked(class Class, now time.Duration) (count, bulkCount int64) {
@@ -151,7 +161,7 @@ func (s *scheduler) isBelowGuaranteeLocked(class Class, now time.Duration) bool 
 // that shares target has suspended it or waits for it.
 func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	var limits QueueLimits
-	if target.request.class == Ingest && target.request.tenant != "" { // The node's own work has no sender to refuse.
+	if (target.request.class == Ingest || target.request.isBatch) && target.request.tenant != "" { // The node's own work has no sender to refuse.
 		limits = IngestQueueLimits
 	}
 	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms.
@@ -170,7 +180,7 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	case <-ctx.Done():
 		err = ctx.Err()
 	case <-limits.startTimeout():
-		err = limits.newRefusal(queuedWaiter.tenant, limits.Timeout)
+		err = limits.NewRefusal(queuedWaiter.tenant, limits.Timeout)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -42,7 +42,7 @@ func (s *Semaphore) Acquire(ctx context.Context, tenant string, weight int64) er
 	case <-ctx.Done():
 		err = ctx.Err()
 	case <-s.options.startTimeout():
-		err = s.options.newRefusal(tenant, s.options.Timeout)
+		err = s.options.NewRefusal(tenant, s.options.Timeout)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -135,8 +136,11 @@ func TestCheckBackpressure(t *testing.T) {
 				BytesByTenant: map[string]int64{"busy": testCase.busyBytes, "quiet": 10},
 			}
 			disk := catalog.DiskUsage{CapacityBytes: 20_000, UsedBytes: 20_000 - testCase.freeDiskBytes}
-			busy := getCode(checkBackpressure("busy", backlog, disk))
-			quiet := getCode(checkBackpressure("quiet", backlog, disk))
+			checkTenant := func(tenant string) model.Code {
+				return getCode(cmp.Or(checkBackpressure(tenant, backlog, disk),
+					new(agePriority).admitBatch(tenant, batchAge{}, measureMemtablePressure(tenant, backlog))))
+			}
+			busy, quiet := checkTenant("busy"), checkTenant("quiet")
 			if busy != testCase.expectedBusy || quiet != testCase.expectedQuiet {
 				t.Errorf("codes are busy=%q quiet=%q, expected %q and %q",
 					busy, quiet, testCase.expectedBusy, testCase.expectedQuiet)

@@ -45,14 +45,19 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		if err := s.confirmRules(ctx, incomingBatch); err != nil {
 			return nil, err
 		}
-		if err := s.admitOnLeader(ctx, ticket, window, incomingBatch); err != nil {
+		age := s.getBatchAge(incomingBatch.Shard, &incomingBatch.Metadata)
+		if err := s.admitOnLeader(ctx, ticket, window, incomingBatch, age); err != nil {
 			if incomingBatch.canSpread() {
 				s.options.Shards.RecordOverload(incomingBatch.Shard, incomingBatch.Hash)
 			}
 			return nil, err
 		}
 		hasSlot = true
-		batch, err = s.decode(ctx, ticket, incomingBatch)
+		decodeContext := ctx
+		if age.isBackfill { // ticket holds its memory.
+			decodeContext, _ = s.options.Admission.StartBatch(ctx, admission.Read, stream.Tenant, stream.Signal)
+		}
+		batch, err = s.decode(decodeContext, ticket, incomingBatch)
 		if err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 			batch.IsUrgent = isInternal(stream.Tenant)
@@ -80,7 +85,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 
 // admitOnLeader returns nil once the batch holds a slot of window.
 func (s *Service) admitOnLeader(
-	ctx context.Context, ticket *admission.Request, window *congestionWindow, incomingBatch *routedBatch,
+	ctx context.Context, ticket *admission.Request, window *congestionWindow, incomingBatch *routedBatch, age batchAge,
 ) error {
 	stream := &incomingBatch.Metadata.Stream
 	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), s.getDiskUsage()); err != nil {
@@ -88,6 +93,14 @@ func (s *Service) admitOnLeader(
 	}
 	if err := checkReplicaDisks(s.options.Catalog, incomingBatch.Shard); err != nil {
 		return err
+	}
+	// The results of rules pass as long as any batch does, so that an overloaded tenant keeps its alerts.
+	if !isInternal(stream.Tenant) {
+		if current := s.measurePressure(stream.Tenant, window); !incomingBatch.Metadata.IsDerived || current.level >= 1 {
+			if err := s.priority.admitBatch(stream.Tenant, age, current); err != nil {
+				return err
+			}
+		}
 	}
 	// incomingBatch.Body is held twice: as received and as a log entry.
 	if err := ticket.Reserve(2*int64(len(incomingBatch.Body)) + requestOverheadBytes); err != nil {
@@ -247,11 +260,15 @@ func (s *Service) CheckBacklog() error {
 		if err := checkBackpressure(tenant, backlog, disk); err != nil {
 			return err
 		}
+		if current := measureMemtablePressure(tenant, backlog); current.level >= typicalPriority && !isInternal(tenant) {
+			return current.newRefusal()
+		}
 	}
 	return nil
 }
 
-// checkBackpressure refuses the largest writers first as the memtables or the disk fill, and every tenant at the limit.
+// checkBackpressure refuses the largest writer as the disk fills, and the tenants that have not filled the memtables once
+// those are full. See measureMemtablePressure for the others.
 func checkBackpressure(tenant string, backlog *shard.Backlog, disk catalog.DiskUsage) error {
 	tenantBytes := backlog.BytesByTenant[tenant]
 	freeDiskBytes, reserveBytes := disk.CapacityBytes-disk.UsedBytes, disk.GetReserveBytes()
@@ -264,10 +281,6 @@ func checkBackpressure(tenant string, backlog *shard.Backlog, disk catalog.DiskU
 	case isInternal(tenant), backlog.TotalBytes >= backlog.LimitBytes && tenantBytes < backlog.LimitBytes/4:
 		return model.Errorf(model.CodeUnavailable, "the shard leader has unflushed_bytes=%d, above limit_bytes=%d",
 			backlog.TotalBytes, backlog.LimitBytes)
-	case backlog.TotalBytes >= backlog.LimitBytes*3/4 && tenantBytes >= backlog.LimitBytes-backlog.TotalBytes:
-		return model.Errorf(model.CodeRateLimited,
-			"tenant=%q writes faster than the shard leader flushes: unflushed_bytes=%d of limit_bytes=%d",
-			tenant, tenantBytes, backlog.LimitBytes)
 	case disk.CapacityBytes > 0 && freeDiskBytes < 2*reserveBytes &&
 		tenantBytes > backlog.TotalBytes/2 &&
 		min(tenantBytes, backlog.TotalBytes-backlog.FlushedBytes) > freeDiskBytes-reserveBytes:

@@ -19,7 +19,7 @@ const (
 
 	// The formats that describe the rate of each rateLimiter in a refusal.
 	configuredRateFormat = "exceeds ingest_bytes_per_second=%.0f"
-	sustainedRateFormat  = "writes faster than the cluster merges or updates rollups: it exceeds records_per_second=%.0f"
+	sustainedRateFormat  = "writes faster than the cluster merges: it exceeds records_per_second=%.0f"
 
 	burstSeconds = 5
 	// A node reports a tenant's usage once that is reportSeconds of its rate, or after reportDelay.

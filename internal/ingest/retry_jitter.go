@@ -15,6 +15,7 @@ const (
 )
 
 // retryJitters spreads retries further the longer an overload lasts, because each refused batch is still uploaded.
+// It is for the refusals that agePriority does not time.
 type retryJitters struct {
 	mutex       sync.Mutex
 	secondStart time.Time

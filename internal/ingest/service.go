@@ -121,6 +121,7 @@ type Service struct {
 	sourceHints    sourceHints
 	spreadHints    spreadHints
 	jitters        retryJitters
+	priority       agePriority
 	rates          *rateLimiter
 	rowRates       *rateLimiter // For Options.GetSustainedRowRate.
 	series         *seriesLimiter
@@ -293,7 +294,9 @@ func (s *Service) addUnreadRecords(result *Result, batch *routedBatch) {
 func (s *Service) refuse(tenant string, signal model.Signal, err error) error {
 	refusal := model.AsError(err)
 	if refusal.IsRetryable() {
-		refusal.RetryAfter = max(refusal.RetryAfter, minRetryAfter) + rand.N(s.jitters.addRefusal(tenant))
+		if !refusal.HasJitter {
+			refusal.RetryAfter = max(refusal.RetryAfter, minRetryAfter) + rand.N(s.jitters.addRefusal(tenant))
+		}
 		// A gap in a sequence and a closed connection are the sender's own.
 		isCausedBySender := refusal.ExpectedSequence != 0 || errors.Is(err, context.Canceled)
 		if s.options.ReportRefusal != nil && !isCausedBySender && !isInternal(tenant) {

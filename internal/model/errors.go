@@ -33,6 +33,7 @@ type Error struct {
 	Code             Code
 	Message          string
 	RetryAfter       time.Duration // Zero selects the default.
+	HasJitter        bool          `cbor:",omitempty" json:"-"` // RetryAfter already spreads the retries of senders.
 	ExpectedSequence uint64        // Nonzero after a sequence gap.
 	Leader           Peer          // With CodeNotLeader: the leader, if known.
 }

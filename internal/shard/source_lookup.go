@@ -253,3 +253,14 @@ func (r *replica) searchFiles(
 	}
 	return combined, err
 }
+
+// FindStream returns the state of a stream in the local replica of shard, or nil.
+func (m *Manager) FindStream(shard model.ShardID, key model.StreamKey) *Stream {
+	r, err := m.getReplica(shard, model.CodeNotLeader)
+	if err != nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.table.Streams[key]
+}

@@ -1,0 +1,84 @@
+package ingest
+
+import (
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+const (
+	// ageSpread is the distance from the typical lag at which a batch has the lowest or the highest priority.
+	ageSpread = 10 * time.Second
+	// typicalPriority is that of a batch at the typical lag, or of unknown age.
+	typicalPriority = 0.5
+	// lagAveragingCount is the number of admitted batches over which the typical lag is averaged.
+	lagAveragingCount = 64
+	// maxLagJitter bounds the jitter that grows with the lag. A sender that returns later gets several batches admitted.
+	maxLagJitter = 6 * time.Second
+	// lagLifetime is the time without an admitted batch after which the lag of a tenant can be forgotten.
+	lagLifetime = time.Minute
+)
+
+// agePriority admits the oldest batches of a tenant under pressure, so that a deficit delays all its senders equally. A
+// stream sends in sequence, so refusals at random would let unlucky senders fall behind without bound. See
+// journal/oldest-batch-first.md. The zero value is ready for concurrent use.
+type agePriority struct {
+	mutex    sync.Mutex
+	tenants  map[string]typicalLag
+	prunedAt time.Time
+}
+
+type typicalLag struct {
+	lag       time.Duration
+	updatedAt time.Time
+}
+
+// admitBatch returns a CodeRateLimited error unless the priority of a batch exceeds the level of current.
+func (p *agePriority) admitBatch(tenant string, batch batchAge, current pressure) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	lag := p.tenants[tenant].lag
+	priority := batch.getPriority(lag)
+	if current.level <= 0 || current.level < priority {
+		if batch.isKnown && !batch.isBackfill {
+			p.addLagLocked(tenant, batch.lag)
+		}
+		return nil
+	}
+	refusal := model.AsError(current.newRefusal())
+	if batch.isKnown && !batch.isBackfill {
+		// The sender returns once its batch has the typical age. One that is older already must not lose further time.
+		jitter := baseRetryJitter + time.Duration(float64(min(lag, maxLagJitter))*min(2-2*priority, 1))
+		refusal.RetryAfter = min(max(lag-batch.age, minRetryAfter), ageSpread) + rand.N(jitter)
+		refusal.HasJitter = true
+	}
+	return refusal
+}
+
+// getPriority returns a value from 0 to 1. lag is the typical one.
+func (a batchAge) getPriority(lag time.Duration) float64 {
+	switch {
+	case a.isBackfill:
+		return 0
+	case !a.isKnown:
+		return typicalPriority
+	}
+	return min(max(typicalPriority+(a.age-lag).Seconds()/(2*ageSpread.Seconds()), 0), 1)
+}
+
+// addLagLocked limits the weight of each sample, so that one sender with a wrong clock does not move the average.
+func (p *agePriority) addLagLocked(tenant string, sample time.Duration) {
+	now := time.Now()
+	if p.tenants == nil {
+		p.tenants = map[string]typicalLag{}
+	}
+	if now.Sub(p.prunedAt) > lagLifetime {
+		p.prunedAt = now
+		maps.DeleteFunc(p.tenants, func(_ string, entry typicalLag) bool { return now.Sub(entry.updatedAt) > lagLifetime })
+	}
+	lag := p.tenants[tenant].lag
+	p.tenants[tenant] = typicalLag{lag + min(max(sample-lag, -2*ageSpread), 2*ageSpread)/lagAveragingCount, now}
+}
