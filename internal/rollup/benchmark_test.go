@@ -124,3 +124,49 @@ func BenchmarkRead(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRecentRead has the reads of an investigation under the newest epoch, whose cells are in files and in memory.
+func BenchmarkRecentRead(b *testing.B) {
+	const serviceCount = 8
+	c := newTestCluster(b, 1)
+	getGrids := func(age, length, step time.Duration) summary.Grids {
+		times := model.TimeRange{Start: c.nowNanos - int64(age+length), End: c.nowNanos - int64(age)}
+		return summary.Grids{summary.NewGrid(times, int64(step))}
+	}
+	epochs, _ := generateEpochs(b, serviceCount, getGrids(0, 5*time.Minute, time.Minute)[0].GetTimes())
+	followAndCheckpoint(b, c, epochs)
+	store, snapshot := c.stores[0], catalog.Snapshot{Tenant: testTenants[0], Epoch: c.sealEpoch()}
+	services, err := store.ListServices(b.Context(), snapshot, model.AllTime)
+	c.requireSuccess(err)
+	var partitions []Partition
+	for _, service := range services {
+		partitions = append(partitions, GetPartition(snapshot.Tenant, service))
+	}
+	visitAll := func(request Request) func() error {
+		return func() error { return store.Visit(b.Context(), snapshot, request, func(*summary.Summary) error { return nil }) }
+	}
+	lastMinute := getGrids(0, time.Minute, time.Minute)
+	for name, read := range map[string]func() error{
+		"buckets of three minutes": visitAll(Request{
+			Services: services, Grids: getGrids(0, 3*time.Minute, 10*time.Second), Tables: summary.Health,
+		}),
+		"last minute":    visitAll(Request{Partitions: partitions, Grids: lastMinute, Tables: storedTables}),
+		"earlier minute": visitAll(Request{Partitions: partitions, Grids: getGrids(3*time.Minute, time.Minute, time.Minute), Tables: storedTables}),
+		"row count": func() error {
+			_, _, err := store.CountStoredRows(b.Context(), snapshot, model.Logs, services, lastMinute[0].GetTimes())
+			return err
+		},
+		"versions": func() error {
+			_, err := store.GetVersions(b.Context(), snapshot, partitions, lastMinute)
+			return err
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				c.requireSuccess(read())
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/1000/float64(b.N*serviceCount), "µs/service")
+		})
+	}
+}
