@@ -345,3 +345,43 @@ func TestStarvedReadIsRefusedBeforeItsTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestBackfillGetsSpareSlotsAndIsRefusedWithoutThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController(Options{ProcessorCount: 4})
+		ctx, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		countRefusals := func() (refusalCount int) {
+			const batchCount = 200
+			results := make(chan error)
+			for range batchCount {
+				ctx, _ := controller.StartBatch(ctx, Read, "importer", model.Logs)
+				go func() {
+					results <- Run(ctx, func(context.Context) error { time.Sleep(5 * time.Millisecond); return nil })
+				}()
+			}
+			for range batchCount {
+				if model.HasCode(<-results, model.CodeRateLimited) {
+					refusalCount++
+				}
+			}
+			return refusalCount
+		}
+		idleCount := countRefusals()
+		investigationContext, _ := controller.Start(ctx, Investigation, "other")
+		for range 8 {
+			group.Go(func() {
+				_ = RunEach(investigationContext, 1e6, func(context.Context, int) error {
+					time.Sleep(time.Millisecond)
+					return nil
+				})
+			})
+		}
+		synctest.Wait()
+		if busyCount := countRefusals(); idleCount != 0 || busyCount < 100 {
+			t.Errorf("refusals: idle_count=%d busy_count=%d, expected 0 and most of 200", idleCount, busyCount)
+		}
+	})
+}

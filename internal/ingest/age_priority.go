@@ -50,9 +50,10 @@ func (p *agePriority) admitBatch(tenant string, batch batchAge, current pressure
 	}
 	refusal := model.AsError(current.newRefusal())
 	if batch.isKnown && !batch.isBackfill {
-		// The sender returns once its batch has the typical age. One that is older already must not lose further time.
+		// lag includes the delays of earlier retries, so a wait for all of the difference would leave the leader idle at
+		// times. A batch that is older than is typical gets less jitter.
 		jitter := baseRetryJitter + time.Duration(float64(min(lag, maxLagJitter))*min(2-2*priority, 1))
-		refusal.RetryAfter = min(max(lag-batch.age, minRetryAfter), ageSpread) + rand.N(jitter)
+		refusal.RetryAfter = min(max((lag-batch.age)/2, minRetryAfter), ageSpread) + rand.N(jitter)
 		refusal.HasJitter = true
 	}
 	return refusal

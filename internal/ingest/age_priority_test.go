@@ -74,8 +74,9 @@ func TestDeficitDelaysAllSendersEqually(t *testing.T) {
 		}
 		for now := time.Duration(0); now < duration; now += tick {
 			idleTime, queueDelay = idleTime+max(tick-queueDelay, 0), max(queueDelay-tick, 0)
-			for index := range senders {
-				sender := &senders[index]
+			firstIndex := random.IntN(senderCount) // Within a tick, the earlier attempts meet a shorter queue.
+			for offset := range senders {
+				sender := &senders[(firstIndex+offset)%senderCount]
 				if sender.nextAttempt > now {
 					continue
 				}

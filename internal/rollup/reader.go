@@ -1,14 +1,15 @@
 // Package rollup maintains the summaries of all services as data is sealed, and reads them under a snapshot.
 //
-// Each Partition has a replica on two nodes. A replica adds the new rows of every epoch to a log-structured list of
-// segments, and records as gaps the cells that it cannot prove complete. A read takes those from another replica or
-// from the rows, and a background task rebuilds them in the same way.
+// Each Partition has a replica on two nodes. The leaders of the shards deliver the partials of their new rows before an
+// epoch includes them. A replica adds those of every epoch to a log-structured list of segments, and records
+// as gaps the cells that it cannot prove complete. A read takes those from another replica or from the rows, and a
+// background task rebuilds them in the same way.
 //
 // Invariants:
 //   - A result is a function of the request and the snapshot's rows. It does not depend on the node, or on which
 //     rollups exist.
 //   - Outside its gaps and above its floors, each cell of a view equals the summary of the rows of its epoch.
-//   - Rollups are derived data. No write waits for them, and losing any of them costs only time.
+//   - Rollups are derived data. No acknowledgement waits for them, and losing any of them costs only time.
 package rollup
 
 import (
