@@ -143,7 +143,9 @@ func BenchmarkRecentRead(b *testing.B) {
 		partitions = append(partitions, GetPartition(snapshot.Tenant, service))
 	}
 	visitAll := func(request Request) func() error {
-		return func() error { return store.Visit(b.Context(), snapshot, request, func(*summary.Summary) error { return nil }) }
+		return func() error {
+			return store.Visit(b.Context(), snapshot, request, func(*summary.Summary) error { return nil })
+		}
 	}
 	lastMinute := getGrids(0, time.Minute, time.Minute)
 	for name, read := range map[string]func() error{
