@@ -21,7 +21,7 @@ func (a *onsetStage) dateReport(ctx context.Context, diagnoses []*attribution.Di
 		symptoms = symptoms[:min(len(symptoms), 1)]
 	}
 	datedCount := len(diagnoses)
-	if !a.followUp.isStanding {
+	if !a.followUp.isStanding() {
 		datedCount = min(datedCount, detailedCauseCount)
 	}
 	for _, diagnosis := range diagnoses[:datedCount] {

@@ -158,7 +158,7 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 		return result, err
 	}
 	e.searchReasons.WithLabelValues(string(reason)).Inc()
-	found, err := r.searchRequest(ctx, request, false)
+	found, err := r.searchRequest(ctx, request, followUp{})
 	return found.result, err
 }
 
@@ -167,13 +167,13 @@ func (e *Engine) ListHypotheses(ctx context.Context, snapshot catalog.Snapshot, 
 	if err := validateRequest(&request); err != nil {
 		return nil, err
 	}
-	found, err := reader{e, snapshot}.searchRequest(ctx, request, false)
+	found, err := reader{e, snapshot}.searchRequest(ctx, request, followUp{})
 	return found.incidents, err
 }
 
-// searchRequest runs the stages up to three times, and returns the last run, which has a result. See followUp.isStanding.
-func (r reader) searchRequest(ctx context.Context, request Request, isStanding bool) (search, error) {
-	first, err := r.searchCauses(ctx, request, followUp{isStanding: isStanding})
+// searchRequest runs the stages up to three times, and returns the last run, which has a result.
+func (r reader) searchRequest(ctx context.Context, request Request, plan followUp) (search, error) {
+	first, err := r.searchCauses(ctx, request, plan)
 	if err != nil || first.result != nil {
 		return first, err
 	}

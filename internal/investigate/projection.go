@@ -275,7 +275,7 @@ func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.A
 	if p.isFleetWide {
 		p.notes, p.omissions = appendDistinct(p.notes, record.Notes), appendDistinct(p.omissions, record.Omissions)
 	} else {
-		p.notes = appendDistinct(p.notes, record.TriggerNotes)
+		p.notes = appendDistinct(p.notes, record.SharedNotes)
 	}
 	if !p.request.Current.IsZero() && p.windows.current.End > record.Current.End {
 		p.notes = append(p.notes, "Faults that began after "+report.FormatClock(record.Current.End)+" were not searched.")

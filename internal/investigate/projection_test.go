@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -206,6 +207,35 @@ func TestALargeFleetWithoutAnEpisodeIsComparedWithTheRequestsWindows(t *testing.
 	result := f.investigate(Request{Current: healthy, Baseline: f.getWindow(-3*time.Hour, -2*time.Hour)})
 	if result.Verdict != report.VerdictInconclusive {
 		t.Errorf("verdict=%s for a baseline without records, expected inconclusive", result.Verdict)
+	}
+}
+
+func TestATickEndsWhereMostSendersHaveDelivered(t *testing.T) {
+	fleet := findScenario("failing dependency").fleet
+	fleet.instrumentation, fleet.window = peerNames, 3*time.Minute
+	fleet.generateRows()
+	fleet.addQuietServices()
+	f := newAnalyzedFleet(t, &fleet)
+	for laggingCount, expectedEnd := range map[int]int64{1: fleet.getEnd() + 2*minute, 5: fleet.getEnd()} {
+		f.engine.GetCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) (entries []coverage.Coverage, _ error) {
+			for index := range 2 * smallScopeSize {
+				entries = append(entries, coverage.Coverage{
+					Service: fmt.Sprint("quiet-", index), Signal: model.Logs, Status: coverage.StatusLagging,
+					LaggingCount: laggingCount, TimelyCount: 6 - laggingCount, DeliveredWithoutStops: fleet.getEnd(),
+				})
+			}
+			return entries, nil
+		}
+		tick := model.FloorTime(fleet.getEnd()+2*minute, 10*second)
+		if end, err := (reader{f.engine, f.getSnapshot()}).findDeliveredEnd(t.Context(), tick, nil); end != model.FloorTime(expectedEnd, 10*second) {
+			t.Fatalf("lagging_count=%d of 6: end=%d, err=%v, expected %d", laggingCount, end, err, expectedEnd)
+		} else if end < tick {
+			f.runTick(fleet.window + 2*time.Minute)
+			result := f.project(Request{Service: "tax"})
+			if checkCauses(t, result, "rates-api dependency map[]"); !strings.Contains(strings.Join(result.Gaps, " "), "Most senders are late") {
+				t.Errorf("gaps=%q do not state the delay", result.Gaps)
+			}
+		}
 	}
 }
 

@@ -20,9 +20,9 @@ type gaps struct {
 	refuted []detect.Symptom
 	// hasUnreadHistory means that followUp.readsHistory can show a symptom.
 	hasUnreadHistory bool
-	// triggerNotes and signs are for an analysis.Content.
-	triggerNotes []string
-	signs        map[string][]analysis.Sign
+	// sharedNotes and signs are for an analysis.Content.
+	sharedNotes []string
+	signs       map[string][]analysis.Sign
 }
 
 // scopeReader is the windows and the services of a request, and reads their records.

@@ -59,7 +59,7 @@ func (p *projection) searchSuspects(ctx context.Context) (further furtherCauses,
 		request := p.request
 		request.Service, request.Alerts = suspects[index].Service, nil
 		ctx, _ = WithStepTimer(ctx) // Its steps are concurrent with those of the projection.
-		searches[index], err = p.searchRequest(ctx, request, false)
+		searches[index], err = p.searchRequest(ctx, request, followUp{})
 		return err
 	})
 	if err != nil {

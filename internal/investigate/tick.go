@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -18,11 +19,16 @@ func GetTick(sealedAt int64) (tickNanos, nextSealNanos int64) {
 }
 
 // AnalyzeFleet returns the content of the record of the tick of snapshot, which continues previous unless that is nil. It
-// returns nil if the tenant has no records up to the tick.
+// returns nil if the tenant has stopped sending.
 func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record) (*analysis.Content, error) {
-	found, err := reader{e, snapshot}.searchRequest(ctx, Request{}, true)
-	if err != nil || found.stage == nil || found.stage.windows.current.End != getDefaultEnd(snapshot.Epoch.SealedAt) ||
-		found.analysis.Expiry != "" {
+	r, tick := reader{e, snapshot}, getDefaultEnd(snapshot.Epoch.SealedAt)
+	end, err := r.findDeliveredEnd(ctx, tick, previous)
+	if err != nil {
+		return nil, err
+	}
+	endStep(ctx, "coverage")
+	found, err := r.searchRequest(ctx, Request{}, followUp{tickNanos: end})
+	if err != nil || found.stage == nil || found.stage.windows.current.End != end || found.analysis.Expiry != "" {
 		return nil, err
 	}
 	stage, outcome := found.stage, &found.analysis
@@ -31,8 +37,12 @@ func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, pr
 	}
 	content := &analysis.Content{
 		Current: stage.windows.current, Signs: stage.signs, Unexplained: outcome.Unexplained, Ended: outcome.Ended,
-		Notes: outcome.Notes, Omissions: outcome.Omissions, TriggerNotes: stage.triggerNotes, Coverage: outcome.Coverage,
+		Notes: outcome.Notes, Omissions: outcome.Omissions, SharedNotes: stage.sharedNotes, Coverage: outcome.Coverage,
 		Bounds: outcome.Bounds,
+	}
+	if end < tick {
+		gap := "Most senders are late, so only the records before " + report.FormatClock(end) + " were searched."
+		content.Omissions, content.SharedNotes = append(content.Omissions, gap), append(content.SharedNotes, gap)
 	}
 	content.SetScope(stage.scope)
 	for _, plan := range outcome.Plans {
@@ -44,6 +54,38 @@ func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, pr
 	}
 	content.TrackEpisodes(previous, snapshot.RetainedFrom.GetLatest())
 	return content, nil
+}
+
+// findDeliveredEnd returns tick or, while most senders of every signal of nearly all services of a large fleet are late, the
+// time through which the median service has delivered its promptest signal. Every series would otherwise end in a loss, which
+// takes many times as long to examine. previous can be nil.
+func (r reader) findDeliveredEnd(ctx context.Context, tick int64, previous *analysis.Record) (int64, error) {
+	const minLateShare = 0.75
+	entries, err := r.GetCoverage(ctx, r.snapshot, nil, model.TimeRange{Start: tick - defaultCurrentNanos, End: tick})
+	var lateEnds [model.SignalCount][]int64
+	var listedCounts [model.SignalCount]int
+	for index := range entries {
+		entry := &entries[index]
+		if listedCounts[entry.Signal]++; entry.LaggingCount > entry.TimelyCount && entry.DeliveredWithoutStops > 0 {
+			lateEnds[entry.Signal] = append(lateEnds[entry.Signal], entry.DeliveredWithoutStops)
+		}
+	}
+	var end int64
+	lateCount, serviceCount := 0, 2*smallScopeSize
+	if previous != nil { // The entries omit most timely services.
+		serviceCount = max(serviceCount, len(previous.Fleet.Services))
+	}
+	for signal, ends := range lateEnds {
+		if float64(len(ends)) < minLateShare*float64(listedCounts[signal]) {
+			return tick, err
+		} else if slices.Sort(ends); len(ends) > 0 {
+			end, lateCount = max(end, ends[len(ends)/2]), max(lateCount, len(ends))
+		}
+	}
+	if float64(lateCount) < minLateShare*float64(serviceCount) {
+		return tick, err
+	}
+	return min(model.FloorTime(end, summary.BucketNanos), tick), err
 }
 
 func newEpisode(content *analysis.Content, plan *report.CausePlan) *analysis.Episode {

@@ -25,7 +25,7 @@ type changeStage struct{ *screenStage }
 // loadChanges sets the Changes of the scope, and the Contrast.Onset of the first few of incidents.
 func (a *changeStage) loadChanges(ctx context.Context, incidents []*explain.Incident) error {
 	const maxDatedCount = 8
-	if !a.followUp.isStanding {
+	if !a.followUp.isStanding() {
 		incidents = incidents[:min(len(incidents), maxDatedCount)]
 	}
 	onsets := make([]model.TimeRange, len(incidents))
@@ -84,7 +84,7 @@ func (a *changeStage) addChangeNotes(ctx context.Context, lookup changes.Lookup,
 	if list.IsTruncated {
 		a.notes = append(a.notes, "Too many records before the onset can be changes, so only the likeliest were read.")
 	}
-	tools := slices.DeleteFunc(list.Tools, func(name string) bool { return a.scope.Services[name] != nil && !a.followUp.isStanding })
+	tools := slices.DeleteFunc(list.Tools, func(name string) bool { return a.scope.Services[name] != nil && !a.followUp.isStanding() })
 	if len(tools) == 0 {
 		return nil
 	}
@@ -93,7 +93,7 @@ func (a *changeStage) addChangeNotes(ctx context.Context, lookup changes.Lookup,
 	for _, entry := range entries {
 		if entry.Signal == model.Logs && report.IsLate(&entry, times.End) {
 			note := report.DescribeLateTool(entry.Service, entry.DeliveredWithoutStops)
-			if a.triggerNotes = append(a.triggerNotes, note); a.scope.Services[entry.Service] == nil {
+			if a.sharedNotes = append(a.sharedNotes, note); a.scope.Services[entry.Service] == nil {
 				a.notes = append(a.notes, note)
 			}
 		}

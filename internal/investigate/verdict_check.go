@@ -127,13 +127,16 @@ type followUp struct {
 	// hiddenSignals is expiry.baselineSignals, and firstScope the scope that all signals have given.
 	hiddenSignals signalSet
 	firstScope    *localize.Scope
-	// isStanding means that the search is that of a tick, so that any of its causes can be the first of a projection.
-	isStanding bool
+	// tickNanos is the end of the window of a standing analysis, or 0 for the search of a request.
+	tickNanos int64
 }
+
+// isStanding reports whether the search is that of a tick, so that any of its causes can be the first of a projection.
+func (f *followUp) isStanding() bool { return f.tickNanos != 0 }
 
 // planFollowUp returns a followUp, and whether it can find a cause that the detection of a has not.
 func (a *coverageStage) planFollowUp(results []*bounds.Result) (_ followUp, isUseful bool) {
-	next := followUp{changes: map[string][]bounds.Change{}, readsHistory: a.hasUnreadHistory, isStanding: a.followUp.isStanding}
+	next := followUp{changes: map[string][]bounds.Change{}, readsHistory: a.hasUnreadHistory, tickNanos: a.followUp.tickNanos}
 	for _, result := range results {
 		for _, change := range result.Changes {
 			next.changes[result.Service] = result.Changes

@@ -25,7 +25,7 @@ import (
 
 // Content is what a tick stores: the outcome of a fleet-wide search without windows, and the episodes of earlier ticks.
 type Content struct {
-	// Current is the window that was searched. It ends at the tick.
+	// Current is the window that was searched. It ends at the tick, unless most senders are late.
 	Current model.TimeRange
 	// ObservedFromNanos is the start of the time that this tick and its predecessors have searched without a gap.
 	ObservedFromNanos int64
@@ -45,8 +45,8 @@ type Content struct {
 	Notes, Omissions   []string
 	Coverage           []coverage.Coverage
 	Bounds             []*bounds.Result
-	// TriggerNotes are those of Notes that hold for the causes of any scope.
-	TriggerNotes []string
+	// SharedNotes are the gaps that hold for the causes of any scope.
+	SharedNotes []string
 }
 
 // Sign is what a smaller scope needs to tell whether a detect.Symptom is beyond chance there.

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// standbyDelay is the time from a tick to the turn of the first standby, and from there to that of the second.
-	standbyDelay     = 4 * time.Second
+	// standbyDelay is the time from a tick to the turn of the first standby, and from there to that of the second. An earlier
+	// turn would triple the work while the whole cluster is slow, and a later one would let the last record expire.
+	standbyDelay     = 12 * time.Second
 	standbyCount     = 2
 	turnPollInterval = 250 * time.Millisecond
 )

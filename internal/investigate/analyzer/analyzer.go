@@ -8,6 +8,7 @@ package analyzer
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -143,15 +144,18 @@ func (a *Analyzer) publishRecord(
 		a.Logger.Warn("the previous analysis is unreadable", "tenant", snapshot.Tenant, "error", err)
 	}
 	content, err := a.Engine.AnalyzeFleet(ctx, snapshot, previous)
-	if content == nil {
-		return err
+	if err != nil {
+		return fmt.Errorf("after steps=%q: %w", timer.FormatServerTiming(), err)
+	} else if content == nil {
+		return nil
 	}
 	data, err := content.Encode()
 	if err != nil {
 		return err
 	}
 	onAnalyzed(analysis.NewRecord(content), previous)
-	if err := a.Store.Publish(ctx, snapshot, content.Current.End, data); err != nil {
+	tick, _ := investigate.GetTick(snapshot.Epoch.SealedAt)
+	if err := a.Store.Publish(ctx, snapshot, tick, data); err != nil {
 		return err
 	}
 	timer.EndSteps("publish", a.stepDurations)
