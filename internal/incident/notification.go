@@ -180,10 +180,11 @@ type Receipt struct {
 }
 
 // filterWebhookAlerts keeps each resolution of tenant, because release 0.5.0 has opened incidents for every severity.
+// The ruler has already reported the episodes of an alert with ruler.MissedLabel.
 func filterWebhookAlerts(alerts []ruler.Notification, tenant string) []ruler.Notification {
 	return slices.DeleteFunc(alerts, func(alert ruler.Notification) bool {
 		isForeign := cmp.Or(alert.Labels[ruler.TenantLabel], tenant) != tenant
-		return isForeign || alert.EndsAt.IsZero() && !needsIncident(alert)
+		return isForeign || alert.Labels[ruler.MissedLabel] != "" || alert.EndsAt.IsZero() && !needsIncident(alert)
 	})
 }
 

@@ -173,6 +173,9 @@ func (s *Service) convertNotifications(tenant string, notifications []Notificati
 			isRepeated: source.isRepeated, isResolved: !source.EndsAt.IsZero(),
 			GeneratorURL: s.FormatLink(tenant, "alerts", url.Values{"search": {source.Labels[labels.AlertName]}}),
 		}
+		if source.Labels[MissedLabel] != "" {
+			alerts[index].EndsAt = now.Add(missedLifetime)
+		}
 		if source.Query == "" {
 			alerts[index].GeneratorURL = s.FormatLink(tenant, "services", nil)
 		}

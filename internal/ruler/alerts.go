@@ -39,10 +39,8 @@ type alert struct {
 	// IncompleteTimes has the times, in nanoseconds, at which the recorded series that the alert reads can lack late data.
 	IncompleteTimes model.TimeRange `cbor:",omitzero"`
 	Delay           time.Duration   `cbor:",omitempty"` // The group's wait for data at FiredAt.
-	// ResolutionDueAt is the wall time before which Alertmanager does not get the resolution. See setDelays.
-	ResolutionDueAt int64 `cbor:",omitempty"`
-	// PostedTime is that of the last transition of its labels that Alertmanager has, while the group has a Backlog.
-	PostedTime int64 `cbor:",omitempty"`
+	// KnownAt is the wall time of the evaluation at which it has fired.
+	KnownAt int64 `cbor:",omitempty"`
 	// TrueUntil is the query time through which an expiryProjection has shown the condition to be true.
 	TrueUntil int64 `cbor:",omitempty"`
 	// Fingerprints has that of the labels of its last true evaluation, and then those of its earlier labels.
@@ -100,7 +98,7 @@ func advanceAlerts(
 		current.ActiveAt, current.IncompleteTimes = earlier.ActiveAt, earlier.IncompleteTimes
 		current.Fingerprints = joinFingerprints(current.Fingerprints, earlier.Fingerprints)
 		if timeMillis-current.ActiveAt >= time.Duration(rule.For).Milliseconds() {
-			current.FiredAt, current.Delay = cmp.Or(earlier.FiredAt, timeMillis), earlier.Delay
+			current.FiredAt, current.Delay, current.KnownAt = cmp.Or(earlier.FiredAt, timeMillis), earlier.Delay, earlier.KnownAt
 		} else if earlier.FiredAt != 0 { // An edit has raised rule.For.
 			earlier.ResolvedAt = timeMillis
 			episodes[key] = append(episodes[key], *earlier)

@@ -1,9 +1,9 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +16,7 @@ const (
 	annotationTimeout = 7 * time.Second
 	// pendingResendInterval lets a late cause arrive within Alertmanager's default group_wait of 30 s.
 	pendingResendInterval = 5 * time.Second
-	// transitionInterval separates the transitions of one alert, because Alertmanager keeps only the newest.
+	// transitionInterval is the least time between two posts of a group.
 	transitionInterval = time.Second
 )
 
@@ -32,7 +32,8 @@ type deliveryTimes struct {
 	Alertmanager int64 `cbor:",omitempty"`
 }
 
-// Delivery sends each transition of one set of alerts at least once, in order. Send is for one goroutine.
+// Delivery sends one set of alerts. The Annotator gets each transition at least once, in order. Alertmanager gets the
+// current state, and an alert for the episodes that it has missed. Send is for one goroutine.
 type Delivery struct {
 	tenant   string
 	annotate Annotator
@@ -41,22 +42,11 @@ type Delivery struct {
 	// annotations has the last result of annotate by alertHistory.key. It replaces that of a failed call.
 	annotations map[string]map[string]string
 	hasFailed   bool
-	// canReplay needs a caller of Send that follows the returned delay.
-	canReplay       bool
-	replayStartTime time.Time // Zero outside a replay.
-	failedPostTime  time.Time // Of the last post, if that has failed during a replay.
+	// shownAt has, for each alertHistory.key that fires in Alertmanager, the start of the Send that first posted it.
+	shownAt map[string]time.Time
 
 	mutex     sync.Mutex
 	delivered deliveryTimes // Each destination has all transitions through its time.
-	// posted has the last transition that Alertmanager got of each alertHistory.key. It can be later than delivered.
-	posted map[string]postedTransition
-}
-
-type postedTransition struct {
-	timeMillis int64
-	// Until groupWaitEnd, Alertmanager can be waiting to notify of the labels. It got their firing shift after its time.
-	groupWaitEnd time.Time
-	shift        time.Duration
 }
 
 // NewDelivery returns a Delivery to the Alertmanagers.
@@ -65,7 +55,7 @@ func (s *Service) NewDelivery(tenant string, annotate Annotator) *Delivery {
 	post := func(ctx context.Context, tenant string, alerts []Notification) error {
 		return queues.postAlerts(ctx, s.convertNotifications(tenant, alerts))
 	}
-	return &Delivery{tenant: tenant, annotate: annotate, post: post, getTime: s.getTime, posted: map[string]postedTransition{}}
+	return &Delivery{tenant: tenant, annotate: annotate, post: post, getTime: s.getTime}
 }
 
 // advanceDelivered raises the delivered times to those of minimum, and returns them.
@@ -79,10 +69,10 @@ func (d *Delivery) advanceDelivered(minimum deliveryTimes) deliveryTimes {
 
 func (d *Delivery) getDelivered() deliveryTimes { return d.advanceDelivered(deliveryTimes{}) }
 
-// Send takes all episodes that are known at stateTime, and returns the delay before the next call. It sends the next
-// undelivered transition of a label set, or else repeats the last. An alert's own annotations take precedence.
+// Send takes all episodes that are known at stateTime, and returns the delay before the next call. An alert's own
+// annotations take precedence.
 func (d *Delivery) Send(ctx context.Context, episodes []Notification, stateTime time.Time) time.Duration {
-	histories := listHistories(episodes)
+	histories, startTime := listHistories(episodes), d.getTime()
 	if len(histories) == 0 {
 		return ResendInterval
 	}
@@ -90,19 +80,16 @@ func (d *Delivery) Send(ctx context.Context, episodes []Notification, stateTime 
 	if annotationErr == nil {
 		d.advanceDelivered(deliveryTimes{Annotator: stateTime.UnixMilli()})
 	}
-	nextDelay, firstDeferredTime, postErr := d.postNextTransitions(ctx, histories)
-	if postErr == nil && nextDelay == 0 {
-		d.advanceDelivered(deliveryTimes{Alertmanager: min(stateTime.UnixMilli(), firstDeferredTime-1)})
+	postErr := d.postCurrentStates(ctx, histories, startTime)
+	if postErr == nil {
+		d.advanceDelivered(deliveryTimes{Alertmanager: stateTime.UnixMilli()})
 	}
 	isFirstFailure := (annotationErr != nil || postErr != nil) && !d.hasFailed
-	switch d.hasFailed = annotationErr != nil || postErr != nil; {
-	case nextDelay > 0 && postErr == nil:
-		return nextDelay
-	case isPending || isFirstFailure || findBacklog(episodes, d.getDelivered()) != deliveryTimes{}:
+	d.hasFailed = annotationErr != nil || postErr != nil
+	if isPending || isFirstFailure || findBacklog(episodes, d.getDelivered()) != (deliveryTimes{}) {
 		return pendingResendInterval
-	default:
-		return ResendInterval
 	}
+	return ResendInterval
 }
 
 // annotateHistories passes all undelivered transitions to the Annotator at once, and sets d.annotations.
@@ -129,107 +116,36 @@ func (d *Delivery) annotateHistories(ctx context.Context, histories []alertHisto
 	return isPending, nil
 }
 
-// postNextTransitions posts at most one notification for each of histories, and returns a positive nextDelay if a
-// transition waits for the next call. In place of a resolution that waits, it repeats the firing. firstDeferredTime is
-// the earliest of the resolutions that are not due, and that no other transition waits for, or math.MaxInt64.
-func (d *Delivery) postNextTransitions(
-	ctx context.Context, histories []alertHistory,
-) (nextDelay time.Duration, firstDeferredTime int64, err error) {
+// postCurrentStates posts the last transition of each of histories, and an alert for its missed episodes.
+func (d *Delivery) postCurrentStates(ctx context.Context, histories []alertHistory, now time.Time) (err error) {
 	defer admission.RecoverPanic(&err)
-	now, posted := d.getTime(), d.listPostedTransitions(histories)
-	if !d.failedPostTime.IsZero() { // A replay stands still while Alertmanager is down.
-		d.replayStartTime, d.failedPostTime = d.replayStartTime.Add(now.Sub(d.failedPostTime)), time.Time{}
-	}
-	pending := listPendingTransitions(histories, posted)
-	isNew := make([]bool, len(histories))
-	for _, current := range d.chooseTransitions(pending, now) {
-		if index := current.historyIndex; !current.isDeferred(now) {
-			next := histories[index].listTransitionsAfter(posted[index].timeMillis)[0]
-			isNew[index], posted[index].timeMillis = true, next.getTransitionTime()
-			if d.canReplay && current.startsGroupWait(now) && now.After(posted[index].groupWaitEnd) {
-				posted[index].groupWaitEnd, posted[index].shift = now.Add(firstFlushDelay), now.Sub(next.StartsAt)
-			}
-		}
-	}
-	firstDeferredTime = math.MaxInt64
-	pending = listPendingTransitions(histories, posted)
-	for _, current := range pending {
-		if current.isDeferred(now) && (!d.canReplay || !current.awaitsFirstFlush(now)) {
-			firstDeferredTime = min(firstDeferredTime, current.endMillis)
-		} else {
-			nextDelay = transitionInterval
-		}
-	}
-	if nextDelay > 0 && d.isReplaying(now) && slices.Contains(isNew, true) && !slices.ContainsFunc(
-		d.chooseTransitions(pending, now), func(next pendingTransition) bool { return isNew[next.historyIndex] }) {
-		nextDelay = replayInterval
-	}
 	var alerts []Notification
-	postedByKey := make(map[string]postedTransition, len(histories))
-	for index, history := range histories {
-		postedByKey[history.key] = posted[index]
-		if alert, exists := history.findTransitionAt(posted[index].timeMillis); exists {
-			annotations := map[string]string{}
-			maps.Copy(annotations, d.annotations[history.key])
-			maps.Copy(annotations, alert.Annotations)
-			alert.Annotations, alert.isRepeated = annotations, !isNew[index]
-			alerts = append(alerts, alert)
+	nextShownAt, deliveredTime := map[string]time.Time{}, d.getDelivered().Alertmanager
+	addAlert := func(alert Notification, key string) {
+		annotations := map[string]string{}
+		maps.Copy(annotations, d.annotations[key])
+		maps.Copy(annotations, alert.Annotations)
+		alert.Annotations = annotations
+		alerts = append(alerts, alert)
+	}
+	for _, history := range histories {
+		shownAt := d.shownAt[history.key]
+		if last, exists := history.findTransitionAt(deliveredTime); shownAt.IsZero() && exists && last.EndsAt.IsZero() {
+			shownAt = cmp.Or(last.knownAt, last.getPostedStart()) // The previous owner has posted it.
+		}
+		missed := slices.DeleteFunc(slices.Clone(history.transitions), func(episode Notification) bool {
+			return episode.EndsAt.IsZero() || episode.EndsAt.UnixMilli() <= deliveredTime || !isMissed(&episode, shownAt, now)
+		})
+		current := history.transitions[len(history.transitions)-1]
+		if current.isRepeated = current.getTransitionTime() <= deliveredTime; current.EndsAt.IsZero() {
+			current.isRepeated, nextShownAt[history.key] = !shownAt.IsZero(), cmp.Or(shownAt, now)
+		}
+		if addAlert(current, history.key); len(missed) > 0 {
+			addAlert(newMissedAlert(missed), history.key)
 		}
 	}
-	if len(alerts) > 0 {
-		err = d.post(ctx, d.tenant, alerts)
+	if err = d.post(ctx, d.tenant, alerts); err == nil {
+		d.shownAt = nextShownAt
 	}
-	if err == nil {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		if d.posted = postedByKey; nextDelay == 0 {
-			d.replayStartTime = time.Time{}
-		}
-	} else if !d.replayStartTime.IsZero() {
-		d.failedPostTime = now
-	}
-	return nextDelay, firstDeferredTime, err
-}
-
-// listPostedTransitions returns the progress of each of histories.
-func (d *Delivery) listPostedTransitions(histories []alertHistory) []postedTransition {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	posted := make([]postedTransition, len(histories))
-	for index, history := range histories {
-		posted[index] = d.posted[history.key]
-		posted[index].timeMillis = max(posted[index].timeMillis, d.delivered.Alertmanager)
-	}
-	return posted
-}
-
-// storeProgress sets the Backlog of state, which is not yet committed, and the PostedTime of its alerts.
-func (d *Delivery) storeProgress(state *groupState) {
-	state.Backlog = findBacklog(state.listNotifications(), d.getDelivered())
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for ruleIndex := range state.Rules {
-		alerts := slices.Clone(state.Rules[ruleIndex].Alerts) // A rule that has failed shares them with the last state.
-		for index := range alerts {
-			current := &alerts[index]
-			if current.PostedTime = 0; max(current.FiredAt, current.ResolvedAt) > state.getDelivered().Alertmanager {
-				current.PostedTime = d.posted[formatHistoryKey(current.Labels)].timeMillis
-			}
-		}
-		state.Rules[ruleIndex].Alerts = alerts
-	}
-}
-
-// loadProgress continues the delivery of the owner that has committed state.
-func (d *Delivery) loadProgress(state *groupState) {
-	d.advanceDelivered(state.getDelivered())
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, rule := range state.Rules {
-		for _, current := range rule.Alerts {
-			if key := formatHistoryKey(current.Labels); current.PostedTime > d.posted[key].timeMillis {
-				d.posted[key] = postedTransition{timeMillis: current.PostedTime}
-			}
-		}
-	}
+	return err
 }

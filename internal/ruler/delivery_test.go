@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,11 +44,11 @@ func TestStalledAnnotatorDelaysANotificationOnlyByItsTimeout(t *testing.T) {
 func newEpisode(name string, startMillis, endMillis int64) Notification {
 	return Notification{
 		Labels: map[string]string{"alertname": name}, StartsAt: convertMillis(startMillis), EndsAt: convertMillis(endMillis),
-		ruleKey: name,
 	}
 }
 
-// destination records each call as the transitions that it has, such as a+1 for a firing and a-2 for a resolution.
+// destination records each call as the transitions that it has, such as a+1 for a firing, a-2 for a resolution, and a!1
+// for the alert of missed episodes.
 type destination struct {
 	calls []string
 	err   error
@@ -57,6 +58,9 @@ func (d *destination) receiveAlerts(_ context.Context, _ string, alerts []Notifi
 	var transitions []string
 	for _, alert := range alerts {
 		sign := map[bool]string{true: "+", false: "-"}[alert.EndsAt.IsZero()]
+		if alert.Labels[MissedLabel] != "" {
+			sign = "!"
+		}
 		transitions = append(transitions, fmt.Sprint(alert.Labels["alertname"], sign, alert.getTransitionTime()))
 	}
 	if d.err == nil {
@@ -78,21 +82,48 @@ func newTestDelivery() (_ *Delivery, annotator, alertmanager *destination) {
 	annotate := func(ctx context.Context, tenant string, alerts []Notification) ([]map[string]string, bool, error) {
 		return make([]map[string]string, len(alerts)), false, annotator.receiveAlerts(ctx, tenant, alerts)
 	}
-	return &Delivery{
-		post: alertmanager.receiveAlerts, annotate: annotate, getTime: time.Now, posted: map[string]postedTransition{},
-	}, annotator, alertmanager
+	return &Delivery{post: alertmanager.receiveAlerts, annotate: annotate, getTime: time.Now}, annotator, alertmanager
 }
 
-func TestEachTransitionIsDeliveredInOrder(t *testing.T) {
+func TestIncidentsGetEachTransitionAndAlertmanagerTheCurrentState(t *testing.T) {
 	delivery, annotator, alertmanager := newTestDelivery()
-	episodes := []Notification{newEpisode("a", 1, 2), newEpisode("a", 4, 0), newEpisode("b", 3, 5)}
-	for _, expectedDelay := range []time.Duration{transitionInterval, transitionInterval, ResendInterval, ResendInterval} {
-		if delay := delivery.Send(t.Context(), episodes, convertMillis(5)); delay != expectedDelay {
-			t.Errorf("delay=%s, expected %s", delay, expectedDelay)
+	episodes := []Notification{newEpisode("a", 1, 2), newEpisode("a", 4, 0), newEpisode("b", 3, 5), newEpisode("b", 6, 7)}
+	for range 2 {
+		if delay := delivery.Send(t.Context(), episodes, convertMillis(7)); delay != ResendInterval {
+			t.Errorf("delay=%s, expected %s", delay, ResendInterval)
 		}
 	}
-	alertmanager.expectCalls(t, "[a+1 b+3]", "[a-2 b-5]", "[a+4 b-5]", "[a+4 b-5]")
-	annotator.expectCalls(t, "[a+1 a-2 a+4 b+3 b-5]", "[a+4 b-5]", "[a+4 b-5]", "[a+4 b-5]")
+	alertmanager.expectCalls(t, "[a+4 a!1 b-7 b!3]", "[a+4 b-7]")
+	annotator.expectCalls(t, "[a+1 a-2 a+4 b+3 b-5 b+6 b-7]", "[a+4 b-7]")
+}
+
+func TestEpisodeIsMissedUnlessAlertmanagerHasHadItForItsDuration(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		duration, shownDuration time.Duration
+		isMissed                bool
+	}{
+		"timely":                 {time.Minute, time.Minute - time.Second, false},
+		"blip":                   {time.Second, time.Second, false},
+		"resolved in a catch-up": {time.Minute, 20 * time.Second, true},
+		"half of a long one":     {8 * time.Minute, 4 * time.Minute, true},
+		"past every flush":       {time.Hour, 10 * time.Minute, false},
+	} {
+		for _, hasFailover := range []bool{false, true} {
+			delivery, _, alertmanager := newTestDelivery()
+			episode := newEpisode("a", 1000, 0)
+			episode.knownAt = episode.StartsAt.Add(time.Hour)
+			now := episode.knownAt
+			delivery.getTime = func() time.Time { return now }
+			if delivery.Send(t.Context(), []Notification{episode}, episode.StartsAt); hasFailover {
+				delivery.shownAt = nil
+			}
+			now, episode.EndsAt = now.Add(testCase.shownDuration), episode.StartsAt.Add(testCase.duration)
+			delivery.Send(t.Context(), []Notification{episode}, episode.EndsAt)
+			if strings.Contains(alertmanager.calls[1], "a!1000") != testCase.isMissed {
+				t.Errorf("%s with has_failover=%t: calls=%v, expected is_missed=%t", name, hasFailover, alertmanager.calls, testCase.isMissed)
+			}
+		}
+	}
 }
 
 func TestNextOwnerDeliversOnlyWhatADestinationLacks(t *testing.T) {
@@ -115,7 +146,7 @@ func TestNextOwnerDeliversOnlyWhatADestinationLacks(t *testing.T) {
 		if healthy.expectCalls(t, "[a-2]", "[a-2]"); isAnnotatorDown {
 			failing.expectCalls(t, "[a+1 a-2]", "[a-2]")
 		} else {
-			failing.expectCalls(t, "[a+1]", "[a-2]")
+			failing.expectCalls(t, "[a-2 a!1]", "[a-2]")
 		}
 	}
 }

@@ -31,8 +31,8 @@ func MaskState(masker *redact.Masker, encodedState []byte, masksDefinitions bool
 	const unknownTime = 0 // Of an earlier evaluation.
 	state.StaleMarkers, _ = getMasker(unknownTime).MaskPayload(otlp.FormatRemoteWrite1, model.Metrics,
 		state.StaleMarkers)
-	for index := range state.Rules {
-		rule, samplesTime := &state.Rules[index], state.Time
+	maskRule := func(rule *ruleState) {
+		samplesTime := state.Time
 		for index := range rule.Alerts {
 			current := &rule.Alerts[index]
 			if current.maskValues(getMasker(current.LastTrueAt)); current.ResolvedAt == 0 {
@@ -46,6 +46,11 @@ func MaskState(masker *redact.Masker, encodedState []byte, masksDefinitions bool
 		if masksDefinitions {
 			rule.Key, rule.Query = getMasker(state.Time).MaskIdentifier(rule.Key),
 				getMasker(state.Time).MaskProse(rule.Query)
+		}
+	}
+	for _, rules := range [][]ruleState{state.Rules, state.EarlyRules} {
+		for index := range rules {
+			maskRule(&rules[index])
 		}
 	}
 	if maskedState := wire.Marshal(state); !bytes.Equal(maskedState, unmaskedState) {

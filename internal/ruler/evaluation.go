@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/rules"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/logql"
 	"github.com/epochstore/epochstore/internal/logql/syntax"
 	"github.com/epochstore/epochstore/internal/model"
@@ -35,9 +34,8 @@ type evaluation struct {
 	canRetry  bool
 	freeBytes int64
 	// laterBytes is the part of freeBytes that the previous results of the rules after the current one have taken.
-	laterBytes  int64
-	delivered   deliveryTimes
-	isUnshifted bool // It disables setDelays.
+	laterBytes int64
+	delivered  deliveryTimes
 
 	editedAlerts map[string]alert // The result of listEditedAlerts.
 
@@ -60,10 +58,6 @@ func (g *group) listRuleKeys() []string {
 func (e *evaluation) getQueryTime() time.Time { return e.time.Add(-e.group.QueryOffset) }
 
 func (e *evaluation) computeState(ctx context.Context, previous *groupState) (_ *groupState, err error) {
-	defer admission.RecoverPanic(&err)
-	defer e.options.Log.Queries.HoldEpoch(e.snapshot)()
-	ctx, request := admission.Start(ctx, evaluationClass, e.group.tenant)
-	defer request.Finish()
 	e.overlay, e.series, e.editedAlerts = promquery.Overlay{}, seriesSet{}, e.group.listEditedAlerts(previous)
 	state := &groupState{Time: e.time.UnixMilli(), IsDeleted: e.group.isDeleted}
 	state.IsIncomplete = !e.isCovered || e.group.hasExpiredInputs(e.snapshot, e.getQueryTime())
@@ -94,6 +88,7 @@ func (e *evaluation) computeState(ctx context.Context, previous *groupState) (_ 
 			}
 		}
 	}
+	e.advanceEarlyRules(state, previous.EarlyRules)
 	state.StaleMarkers, err = encodeSamples(slices.DeleteFunc(e.staleMarkers, e.series.add))
 	return state, err
 }

@@ -3,13 +3,11 @@ package ruler
 import (
 	"maps"
 	"time"
-
-	"github.com/epochstore/epochstore/internal/model"
 )
 
 // Alertmanager skips group_wait, and so the inhibitions that arrive in it, for an alert whose start is older than that.
 // A group waits for its data, so Alertmanager gets an alert's times shifted by that wait. The further delay of a group
-// that catches up is not added: an alert that has outlasted group_wait must page before its resolution follows.
+// that catches up is not added: an alert that has outlasted group_wait pages at once.
 
 // delayAnnotation has the shift, so that a webhook of Alertmanager gives the times of the evaluations.
 const delayAnnotation = "evaluation_delay"
@@ -45,31 +43,12 @@ func (n Notification) RemoveDelay() Notification {
 	return n
 }
 
-// maxGroupWait bounds the time that Alertmanager needs to page for an alert. It is the default group_interval.
-const maxGroupWait = 5 * time.Minute
-
-// canRollBack reports whether a release before model.Version060 can take over a group. That one posts only the current
-// state, so it would resolve a shifted firing within its group_wait, and drop the rest of a replay.
-func (s *Service) canRollBack() bool {
-	return s.options.Control.State().GetClusterVersion() < model.Version060
-}
-
-// setDelays sets the Delay of those of alerts that begin to fire. If the group has caught up since, the resolution keeps
-// that shift, or Alertmanager would get it within the group_wait of an alert that has outlasted that.
+// setDelays sets the Delay and KnownAt of those of alerts that begin to fire.
 func (e *evaluation) setDelays(alerts []alert, now time.Time) {
-	if e.isUnshifted {
-		return
-	}
 	for index := range alerts {
-		if current := &alerts[index]; current.ResolvedAt == e.time.UnixMilli() {
-			dueMillis := min(current.ResolvedAt, current.FiredAt+maxGroupWait.Milliseconds()) + current.Delay.Milliseconds()
-			if dueMillis > now.UnixMilli() {
-				current.ResolutionDueAt = dueMillis
-			}
-		}
 		if alerts[index].FiredAt == e.time.UnixMilli() {
 			delay := min(now.Sub(e.time)-e.coverageLead, e.options.Config.MaxWait)
-			alerts[index].Delay = max(delay, 0).Truncate(time.Second)
+			alerts[index].Delay, alerts[index].KnownAt = max(delay, 0).Truncate(time.Second), now.UnixMilli()
 		}
 	}
 }

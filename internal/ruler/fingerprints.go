@@ -44,7 +44,7 @@ func (a *alert) listEndedFingerprints(isCurrent map[uint32]bool) []uint32 {
 // indexCurrentFingerprints returns those with which the firing alerts of s were last evaluated.
 func (s *groupState) indexCurrentFingerprints() map[uint32]bool {
 	isCurrent := map[uint32]bool{}
-	for _, rule := range s.Rules {
+	for _, rule := range s.listAllRules() {
 		for _, current := range rule.Alerts {
 			if current.FiredAt != 0 && current.ResolvedAt == 0 && len(current.Fingerprints) > 0 {
 				isCurrent[current.Fingerprints[0]] = true

@@ -24,10 +24,9 @@ type Notification struct {
 	// EndedFingerprints has those with which a resolved alert has fired. After a mask, they are not all that of Labels.
 	EndedFingerprints []uint32
 
-	ruleKey         string
-	delay           time.Duration // See addDelay.
-	resolutionDueAt int64         // That of the alert.
-	isRepeated      bool          // Alertmanager has already got this transition.
+	delay      time.Duration // See addDelay.
+	knownAt    time.Time     // See alert.KnownAt.
+	isRepeated bool          // Alertmanager has already got this transition.
 }
 
 // getTransitionTime returns the end of n, or its start while it fires, in Unix milliseconds.
@@ -61,7 +60,7 @@ func listHistories(episodes []Notification) (histories []alertHistory) {
 		case last.EndsAt.Before(episode.StartsAt):
 			byKey[key] = append(earlier, episode)
 		case episode.EndsAt.IsZero() || episode.EndsAt.After(last.EndsAt):
-			episode.StartsAt, episode.delay = last.StartsAt, last.delay
+			episode.StartsAt, episode.delay, episode.knownAt = last.StartsAt, last.delay, last.knownAt
 			*last = episode
 		}
 	}
@@ -118,13 +117,13 @@ func (s *groupState) getDelivered() deliveryTimes {
 }
 
 func (s *groupState) containsAlert(isSelected func(alert) bool) bool {
-	return slices.ContainsFunc(s.Rules, func(rule ruleState) bool {
+	return slices.ContainsFunc(s.listAllRules(), func(rule ruleState) bool {
 		return slices.ContainsFunc(rule.Alerts, isSelected)
 	})
 }
 
 func (s *groupState) hasAlertTransition() bool {
-	return s.containsAlert(func(current alert) bool { return current.FiredAt == s.Time || current.ResolvedAt == s.Time })
+	return s.containsAlert(func(current alert) bool { return current.FiredAt == s.Time || current.ResolvedAt >= s.Time })
 }
 
 // isFinal reports whether the group is deleted, and has nothing left to send.
@@ -143,13 +142,14 @@ func convertMillis(timeMillis int64) time.Time {
 
 func (s *groupState) listNotifications() (notifications []Notification) {
 	isCurrent := s.indexCurrentFingerprints()
-	for _, rule := range s.Rules {
+	for _, rule := range s.listAllRules() {
 		for _, current := range rule.Alerts {
 			if current.FiredAt != 0 {
 				notifications = append(notifications, Notification{
-					Labels: current.Labels, Annotations: current.Annotations, Query: rule.Query, ruleKey: rule.Key,
+					Labels: current.Labels, Annotations: current.Annotations, Query: rule.Query,
 					StartsAt: convertMillis(current.FiredAt), EndsAt: convertMillis(current.ResolvedAt),
-					EndedFingerprints: current.listEndedFingerprints(isCurrent), delay: current.Delay, resolutionDueAt: current.ResolutionDueAt,
+					EndedFingerprints: current.listEndedFingerprints(isCurrent), delay: current.Delay,
+					knownAt: convertMillis(current.KnownAt),
 				})
 			}
 		}
@@ -171,9 +171,8 @@ func (r *runner) sendAlerts(ctx context.Context) {
 		current, last := r.group.Load(), r.progress.Load()
 		if delay = ResendInterval; last.state != nil && !last.state.isFinal() &&
 			r.getTime().Sub(last.advancedAt) < current.Interval+maxBacklog {
-			r.delivery.canReplay = !r.canRollBack()
 			delay = r.delivery.Send(ctx, last.state.listNotifications(), convertMillis(last.state.Time))
-			if admission.Sleep(ctx, min(delay, transitionInterval)) != nil {
+			if admission.Sleep(ctx, transitionInterval) != nil {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -61,6 +62,7 @@ type runner struct {
 	hasAppended  bool            // Whether with success or not.
 	failingSince time.Time       // Of the queries.
 	upstream     pendingUpstream // For which the last advance has returned a delay.
+	preview      preview
 }
 
 func newRunner(service *Service, tenant *tenantRunners, current *group, cancel context.CancelFunc) *runner {
@@ -161,16 +163,23 @@ func (r *runner) advance(ctx context.Context, current *group) (delay time.Durati
 	if err != nil {
 		r.loadedAt = time.Time{}
 	}
+	if err == nil && delay >= minPreviewWait {
+		previewDelay, err := r.fireEarlyAlerts(ctx, current, data.snapshot, evaluationTime)
+		return min(delay, previewDelay), err
+	}
 	if err != nil || delay > 0 {
 		return delay, err
 	}
 	if current.isDeleted && current.set != r.getRuleSet(current.tenant) { // The poll has confirmed a newer catalog.
 		return reconcileInterval, nil
 	}
-	state, err := r.evaluate(ctx, &evaluation{Service: r.Service, inputs: data, group: current, time: evaluationTime})
+	e, startTime := &evaluation{Service: r.Service, inputs: data, group: current, time: evaluationTime}, time.Now()
+	state, err := r.evaluate(ctx, e, e.computeState)
 	if err != nil {
+		r.failingSince = cmp.Or(r.failingSince, startTime)
 		return 0, err
 	}
+	r.failingSince = time.Time{}
 	if err := r.commitState(ctx, current, state, data.lateOrigins[:data.ownOriginCount]); err != nil {
 		r.loadedAt = time.Time{}
 		return 0, fmt.Errorf("store the evaluation: %w", err)
@@ -203,24 +212,29 @@ func (r *runner) chooseTime(current *group) (_ time.Time, skippedCount int) {
 	return next, 0
 }
 
-func (r *runner) evaluate(ctx context.Context, e *evaluation) (*groupState, error) {
+// evaluate gives e its limits, and calls compute with the last committed state. It sets the Backlog of the result, which
+// can be nil.
+func (r *runner) evaluate(
+	ctx context.Context, e *evaluation, compute func(context.Context, *groupState) (*groupState, error),
+) (_ *groupState, err error) {
 	if err := r.tenant.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer r.tenant.slots.Release(1)
-	previous, startTime := r.progress.Load().state, time.Now()
+	defer admission.RecoverPanic(&err)
+	defer r.options.Log.Queries.HoldEpoch(e.snapshot)()
+	ctx, request := admission.Start(ctx, evaluationClass, e.group.tenant)
+	defer request.Finish()
+	previous := r.progress.Load().state
 	ownBytes := previous.getSizeBytes()
 	r.mutex.Lock()
 	e.freeBytes = min(maxGroupBytes, max(r.options.MemoryBytes-r.tenant.resultBytes, 0)+ownBytes)
 	r.mutex.Unlock()
 	e.canRetry = r.failingSince.IsZero() || time.Since(r.failingSince) < retryTimeout
-	e.delivered, e.isUnshifted = r.delivery.getDelivered(), r.canRollBack()
-	state, err := e.computeState(ctx, previous)
-	if err == nil {
-		r.delivery.storeProgress(state)
-		r.failingSince = time.Time{}
-	} else if r.failingSince.IsZero() {
-		r.failingSince = startTime
+	e.delivered = r.delivery.getDelivered()
+	state, err := compute(ctx, previous)
+	if err == nil && state != nil {
+		state.Backlog = findBacklog(state.listNotifications(), r.delivery.getDelivered())
 	}
 	return state, err
 }
@@ -247,7 +261,7 @@ func (r *runner) loadState(ctx context.Context, current *group) error {
 		return err
 	}
 	r.cursor = record.Cursor
-	r.delivery.loadProgress(state)
+	r.delivery.advanceDelivered(state.getDelivered())
 	if err := r.publishState(ctx, current, state, true); err != nil {
 		return err
 	}
@@ -264,6 +278,20 @@ func (r *runner) commitState(ctx context.Context, current *group, state *groupSt
 	}
 	r.updateProgress(func(next *progress) { next.lateOrigins = origins })
 	return r.publishState(ctx, current, state, state.hasAlertTransition())
+}
+
+// commitEarlyAlerts commits a state that has the time and the samples of the last one.
+func (r *runner) commitEarlyAlerts(ctx context.Context, current *group, state *groupState) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	r.hasAppended = true
+	if r.cursor, err = r.options.Log.Append(ctx, current.getStream(), r.cursor, wire.Marshal(state), nil); err != nil {
+		r.loadedAt = time.Time{}
+		return fmt.Errorf("store the early alerts: %w", err)
+	}
+	r.updateProgress(func(next *progress) { next.state = state })
+	sendSignal(r.alertsChanged)
+	return nil
 }
 
 // publishState sends the alerts of a committed state, and stores its samples.

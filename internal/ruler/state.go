@@ -22,7 +22,9 @@ type groupState struct {
 	IsIncomplete bool `cbor:",omitempty"`
 	IsDeleted    bool `cbor:",omitempty"`
 	Rules        []ruleState
-	StaleMarkers []byte `cbor:",omitempty"` // A remote write request.
+	// EarlyRules has the alerts that a preview has fired at a time after Time, or that then have resolved.
+	EarlyRules   []ruleState `cbor:",omitempty"`
+	StaleMarkers []byte      `cbor:",omitempty"` // A remote write request.
 	// Backlog has the time from which each destination can lack transitions, or zero if it lacks none.
 	Backlog deliveryTimes `cbor:",omitzero"`
 }
@@ -48,6 +50,9 @@ func decodeState(record recordlog.Record) (*groupState, error) {
 	return state, wire.Unmarshal(record.Body, state)
 }
 
+// listAllRules returns elements that share their alerts with s.
+func (s *groupState) listAllRules() []ruleState { return slices.Concat(s.Rules, s.EarlyRules) }
+
 func (s *groupState) indexRules() map[string]ruleState {
 	byKey := make(map[string]ruleState, len(s.Rules))
 	for _, rule := range s.Rules {
@@ -70,8 +75,8 @@ func (s *groupState) buildBatch() []byte {
 // getSizeBytes accepts a nil state.
 func (s *groupState) getSizeBytes() (sizeBytes int64) {
 	if s != nil {
-		for index := range s.Rules {
-			sizeBytes += s.Rules[index].getSizeBytes()
+		for _, rule := range s.listAllRules() {
+			sizeBytes += rule.getSizeBytes()
 		}
 	}
 	return sizeBytes

@@ -215,7 +215,7 @@ func (g *group) describe(status *groupStatus) client.RuleGroup {
 			rule.Health = string(rules.HealthBad)
 		}
 		if definition.Alert != "" {
-			rule.Type, rule.AlertingRule = "alerting", describeAlerts(definition, last.Alerts)
+			rule.Type, rule.AlertingRule = "alerting", describeAlerts(definition, status.State.listShownAlerts(last))
 		}
 		result.Rules = append(result.Rules, rule)
 	}
