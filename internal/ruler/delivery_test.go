@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/knownbugtest"
 )
 
 func TestStalledAnnotatorDelaysANotificationOnlyByItsTimeout(t *testing.T) {
@@ -160,4 +162,20 @@ func TestAlertOfSeveralRulesResolvesWithTheLast(t *testing.T) {
 		delivery.Send(t.Context(), episodes, convertMillis(episodes[1].getTransitionTime()))
 	}
 	alertmanager.expectCalls(t, "[a+1]", "[a+1]", "[a-6]")
+}
+
+// The further alert has the labels of its episode, so whatever inhibits those inhibits it.
+func TestKnownBugMissedAlertEndsWhileItIsInhibited(t *testing.T) {
+	delivery, _, alertmanager := newTestDelivery()
+	now := time.Now()
+	delivery.getTime = func() time.Time { return now }
+	episodes := []Notification{newEpisode("source", 55_000, 0), newEpisode("target", 10_000, 50_000)}
+	delivery.Send(t.Context(), episodes, convertMillis(55_000))
+	now, episodes[0].EndsAt = now.Add(missedLifetime), convertMillis(55_000).Add(missedLifetime)
+	delivery.Send(t.Context(), episodes, episodes[0].EndsAt)
+	var violation error
+	if !strings.Contains(alertmanager.calls[1], "target!") {
+		violation = fmt.Errorf("calls=%v have the missed target only while its source fires", alertmanager.calls)
+	}
+	knownbugtest.ExpectFailure(t, "inhibition_outlasts_missed_alert", violation)
 }

@@ -6,10 +6,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 
 - [A crash, a lost disk or a long outage loses audit records](audit-loses-records.md)
 - [A canceled erasure makes later ones of other rules incomplete](canceled-erasure-makes-others-incomplete.md)
-- [After a catch-up, only the first alerts of a notification group page](catch-up-divides-notification-group.md)
-- [Alerts of one rule inhibit each other in a replay](catch-up-inhibits-within-one-rule.md)
 - [An alert that outlasted its inhibition does not page in a catch-up](catch-up-loses-page-after-inhibition.md)
-- [An alert that was always inhibited pages in a catch-up](catch-up-pages-inhibited-alert.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
 - [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
@@ -38,7 +35,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A nested level overrides the numeric level of Pino](nested-level-overrides-pino.md)
 - [A new pod on a host without watermarks adds rows to a complete window](new-pod-without-watermarks-enters-complete-window.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
-- [A node that was paused in a replay repeats pages](paused-owner-repeats-replay.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
 - [A recorded series vanished between two evaluations without a warning](recorded-series-vanishes-between-evaluations.md)
@@ -186,6 +182,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The card rule missed spellings and lengths](card-rule-misses-spellings.md)
 - [An outage of the catalog counted as the senders' silence](catalog-outage-completes-windows.md)
 - [An outage of the catalog put current rows into the cold tier](catalog-outage-makes-rows-cold.md)
+- [After a catch-up, only the first alerts of a notification group page](catch-up-divides-notification-group.md)
+- [Alerts of one rule inhibit each other in a replay](catch-up-inhibits-within-one-rule.md)
+- [An alert that was always inhibited pages in a catch-up](catch-up-pages-inhibited-alert.md)
 - [An alert that fired shortly before its group caught up never paged](catch-up-resolves-alert-within-group-wait.md)
 - [Snapshots shared cached reads of different rows](change-listing-cache-ignores-erasure.md)
 - [Longer listings omitted rollbacks](change-listing-omits-rollback.md)
@@ -613,6 +612,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A chance pause ends sparse failures](pause-ends-sparse-failures.md)
 - [The watermark of a paused agent passed its applications' backlog](paused-agent-passes-its-backlog.md)
 - [A paused catalog leader completed windows and set the time back](paused-catalog-leader-clocks.md)
+- [A node that was paused in a replay repeats pages](paused-owner-repeats-replay.md)
 - [A paused planner left both copies of a part on one node](paused-planner-leaves-both-copies-on-one-node.md)
 - [An agent's old closure ended an application's stream before its backlog](pending-closure-ends-application-stream.md)
 - [A pinned read alternated between 200 and 400](pinned-count-depends-on-pooled-buffer.md)

@@ -1,6 +1,6 @@
 # After a catch-up, only the first alerts of a notification group page
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester.
 
@@ -17,3 +17,5 @@ In 1 of 18 groups, one alert of a single post still missed the notification, pro
 **Cost.** None.
 
 **Test.** `TestConsecutiveEpisodesOfOneRuleAreOnePost`, seen failing. `TestKnownBugReplayDividesANotificationGroup` is the expected failure.
+
+**0.7.0** [deletes the replay](../alerts-without-replay.md). A catch-up can still page once more than Prometheus would, which is now the documented rule.

@@ -1,6 +1,6 @@
 # Alerts of one rule inhibit each other in a replay
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester. It is a regression by 8f0e6b65.
 
@@ -14,3 +14,5 @@ The parent commit lost none of 20, and so did two separate rules.
 **Cost.** No fix was made. Keeping 8f0e6b65 costs these pages.
 
 **Test.** `TestKnownBugAlertsOfOneRuleInhibitEachOther`, an expected failure.
+
+**0.7.0** [deletes the replay](../alerts-without-replay.md). A catch-up can still page once more than Prometheus would, which is now the documented rule.

@@ -33,3 +33,5 @@ In the last row, two targets were posted on time while late data held their sour
 **Cost.** After a stall of over 30 s, a page comes about 12 s later, and up to 45 s in a group with many transitions. A replay posts up to four times a second.
 
 **Test.** `TestCatchUpKeepsInhibitions` and `TestReplayedAlertMeetsOnlyThoseThatEncloseIt`, seen failing without the replay. `TestKnownBugLaterSourceInAnotherGroupInhibitsItsTarget` is the expected failure.
+
+**0.7.0** [deletes the replay](../alerts-without-replay.md). What remains is an inhibition that lasts the 15 minutes of the further alert.

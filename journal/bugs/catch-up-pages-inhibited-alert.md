@@ -1,6 +1,6 @@
 # An alert that was always inhibited pages in a catch-up
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester. In one group it was a regression from 0.5.0, which sent only the current state.
 
@@ -23,3 +23,5 @@ Status: open
 **Cost.** After a stall beyond `max_wait`, the group's transitions can wait 35 s for a recent firing.
 
 **Test.** `TestCatchUpKeepsInhibitions` and `TestSourceOutlastsTheGroupWaitOfADeferredResolution`, seen failing without the replay. `TestKnownBugSourceInAnotherGroupResolvesBeforeItsTarget` is the expected failure.
+
+**0.7.0** [deletes the replay](../alerts-without-replay.md). A catch-up can still page once more than Prometheus would, which is now the documented rule.

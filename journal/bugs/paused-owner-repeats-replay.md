@@ -1,6 +1,6 @@
 # A node that was paused in a replay repeats pages
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester. It is within the promise of delivery at least once. The [replay](catch-up-loses-page-after-inhibition.md) has widened its window from about a second to between 12 and 45 s.
 
@@ -13,3 +13,5 @@ Status: open
 **Cost.** None: no fix was made.
 
 **Test.** `TestKnownBugPausedOwnerRepeatsItsReplay`, an expected failure.
+
+**0.7.0** [deletes the replay](../alerts-without-replay.md). A catch-up can still page once more than Prometheus would, which is now the documented rule.
