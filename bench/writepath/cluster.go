@@ -33,7 +33,8 @@ type counters map[string]float64
 // metricCounters names the byte counters of the nodes that the results have.
 var metricCounters = map[string]string{
 	"epochstore_rpc_payload_bytes_total":        "between nodes, MB",
-	"epochstore_wal_written_bytes_total":        "disk writes, MB: log",
+	"epochstore_wal_written_bytes_total":        "log writes, MB",
+	"epochstore_tier_rewritten_bytes_total":     "merged, MB",
 	"epochstore_raft_extra_payload_bytes_total": "payloads for stalled holders, MB",
 	"epochstore_shard_flushed_bytes_total":      "flushed, MB",
 }
@@ -93,6 +94,9 @@ func (c *cluster) measureLoad(ctx context.Context, batches []loadgen.Batch) (cou
 		result["from senders, MB"] += float64(len(batch.Payload)) / megabyte
 	}
 	result["acknowledgement p50, ms"], result["acknowledgement p99, ms"] = latencies.P50Milliseconds, latencies.P99Milliseconds
+	// The kernel's count has a whole cached folio for each small write of the log. The first file of a part is local.
+	result["disk writes, MB"] = result["log writes, MB"] + result["flushed, MB"] + result["merged, MB"] +
+		result["between nodes, MB: tier.write"]
 	result["CPU of the machines, s"] = result["CPU of the processes, s"] +
 		(result["from senders, MB"]+result["between nodes, MB"]+result["bucket, MB"])/networkMegabytesPerCPUSecond
 	return result, nil
@@ -127,7 +131,6 @@ func (c *cluster) readCounters(ctx context.Context) (counters, error) {
 			continue
 		}
 		values["CPU of the processes, s"] += stat.CPUTime()
-		values["disk writes, MB"] += float64(transfers.WriteBytes) / megabyte
 		values["disk reads, MB"] += float64(transfers.ReadBytes) / megabyte
 		if err := addMetrics(values, process.URL); err != nil {
 			return nil, err

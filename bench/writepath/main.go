@@ -38,6 +38,9 @@ var (
 	pauseDuration  = flag.Duration("pause", 0, "time for which the last node is stopped in each second of the load")
 )
 
+// minPrintedValue omits the RPC methods with few bytes.
+const minPrintedValue = 5
+
 func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -105,7 +108,7 @@ func printResults(executables []string, results []counters) error {
 		fmt.Fprintf(table, "\t%s\t", filepath.Base(executable))
 	}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
-		if !slices.ContainsFunc(results, func(result counters) bool { return result[name] >= 0.5 }) {
+		if !slices.ContainsFunc(results, func(result counters) bool { return result[name] >= minPrintedValue }) {
 			continue
 		}
 		fmt.Fprintf(table, "\n%s", name)

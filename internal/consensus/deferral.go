@@ -233,7 +233,10 @@ func (r *replica) recordAppendResponse(message *pb.Message) {
 		return
 	}
 	remote.matchIndex = message.GetIndex()
-	remote.latency.recordAcknowledgement(remote.matchIndex, time.Now())
+	latency := remote.latency.recordAcknowledgement(remote.matchIndex, time.Now())
+	if h := r.host; latency > 0 && slices.Contains(r.holders, from) {
+		h.holderStallTimeout = adjustStallTimeout(h.holderStallTimeout, latency)
+	}
 	if slices.Contains(r.promptFollowers, from) {
 		return
 	}

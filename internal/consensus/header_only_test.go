@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
@@ -267,4 +270,22 @@ func TestStartRestoresACorruptRecordOfEitherForm(t *testing.T) {
 		t.Error("the holder has lost its payload")
 	}
 	c.waitForRead(headerNode, entry)
+}
+
+func TestStallTimeoutFollowsTheLatencyOfHolders(t *testing.T) {
+	random, timeout := rand.New(rand.NewPCG(1, 1)), minStallTimeout
+	for _, meanLatency := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond, 5 * time.Millisecond} {
+		const warmupCount, sampleCount = 3000, 10_000
+		stalledCount := 0
+		for number := range warmupCount + sampleCount {
+			latency := time.Duration(random.ExpFloat64() * float64(meanLatency))
+			if number >= warmupCount && latency > timeout {
+				stalledCount++
+			}
+			timeout = adjustStallTimeout(timeout, latency)
+		}
+		if fraction := float64(stalledCount) / sampleCount; math.Abs(fraction-stalledFraction) > stalledFraction/4 {
+			t.Errorf("mean_latency=%s has stalled_fraction=%.3f, expected %.3f", meanLatency, fraction, stalledFraction)
+		}
+	}
 }

@@ -20,9 +20,11 @@ const (
 	slowLatencyFactor = 2
 	slowLatencyMargin = 5 * time.Millisecond
 	slowFollowerTicks = 10 * electionTicks
-	// The stall timeout is stallLatencyFactor times the latency of a commit, within these bounds.
-	stallLatencyFactor               = 3
-	minStallTimeout, maxStallTimeout = 15 * time.Millisecond, 50 * time.Millisecond
+	// The stall timeout follows the latency that stalledFraction of the holders' acknowledgements exceed, within these
+	// bounds. An overloaded cluster thus sends no more payloads than an idle one.
+	stalledFraction                  = 0.04
+	stallTimeoutStep                 = 0.05
+	minStallTimeout, maxStallTimeout = 10 * time.Millisecond, maxLatency
 	// maxLatency limits a sample, so that the mean recovers soon after an outage.
 	maxLatency = time.Second
 	// latencySampleCount is the time constant of the mean, in samples.
@@ -41,15 +43,26 @@ func (l *appendLatency) recordAppend(sent timedIndex) {
 	}
 }
 
-func (l *appendLatency) recordAcknowledgement(index uint64, now time.Time) {
+// recordAcknowledgement returns the latency of the awaited append, or zero if index precedes that.
+func (l *appendLatency) recordAcknowledgement(index uint64, now time.Time) (sample time.Duration) {
 	if l.awaited.index == 0 || index < l.awaited.index {
-		return
+		return 0
 	}
-	sample := min(now.Sub(l.awaited.time), maxLatency)
+	sample = min(now.Sub(l.awaited.time), maxLatency)
 	l.mean = cmp.Or(l.mean, sample) + (sample-cmp.Or(l.mean, sample))/latencySampleCount
 	if l.awaited = l.newest; index >= l.newest.index {
 		l.awaited = timedIndex{}
 	}
+	return sample
+}
+
+// adjustStallTimeout returns timeout after one step toward the quantile of the latency of holders.
+func adjustStallTimeout(timeout, latency time.Duration) time.Duration {
+	factor := 1 - stallTimeoutStep*stalledFraction
+	if latency > timeout {
+		factor += stallTimeoutStep
+	}
+	return min(max(time.Duration(float64(timeout)*factor), minStallTimeout), maxStallTimeout)
 }
 
 // getLatency returns the mean latency of a follower, or the age of its unacknowledged append if that is higher.
@@ -85,7 +98,7 @@ func (r *replica) getStallTimeout() time.Duration {
 	if r.holders == nil {
 		return defaultStallTimeout
 	}
-	return min(max(stallLatencyFactor*r.commitLatency, minStallTimeout), maxStallTimeout)
+	return r.host.holderStallTimeout
 }
 
 // clearHolders makes the leader send every entry that exists before the next chooseHolders with its payload.
@@ -103,22 +116,31 @@ func (r *replica) chooseHolders() {
 	}
 	now, tickCount, holderCount := time.Now(), r.host.tickCount, len(r.promptFollowers)
 	followers := r.listFollowersByLatency(now)
-	r.commitLatency = r.remotes[followers[holderCount-1]].getLatency(now)
+	commitLatency := r.remotes[followers[holderCount-1]].getLatency(now)
 	ranks := map[uint64]int{}
 	for _, replicaID := range followers {
 		remote := r.remotes[replicaID]
-		if remote.getLatency(now) > slowLatencyFactor*r.commitLatency+slowLatencyMargin {
+		if remote.getLatency(now) > slowLatencyFactor*commitLatency+slowLatencyMargin {
 			remote.slowUntilTick = tickCount + slowFollowerTicks
 		}
 		if ranks[replicaID] = slices.Index(r.rankedVoters, remote.peer.ID); ranks[replicaID] < 0 {
 			ranks[replicaID] = len(r.rankedVoters)
 		}
 		if tickCount < remote.slowUntilTick {
-			ranks[replicaID] = len(r.rankedVoters) + 1 // The stable sort orders the slow followers by latency.
+			ranks[replicaID] = len(r.rankedVoters) + remote.slowUntilTick // The one that was last slow ranks last.
 		}
 	}
 	slices.SortStableFunc(followers, func(a, b uint64) int { return cmp.Compare(ranks[a], ranks[b]) })
+	newHolders := slices.DeleteFunc(slices.Clone(followers[:holderCount]), func(replicaID uint64) bool {
+		return slices.Contains(r.holders, replicaID)
+	})
+	for _, replicaID := range newHolders {
+		r.sendDueEntries(r.remotes[replicaID]) // The committed ones need no further copy.
+	}
 	r.holders = followers[:holderCount]
+	for _, replicaID := range newHolders {
+		r.sendDeferred(r.remotes[replicaID])
+	}
 }
 
 // listPayloadHolders returns the voters among caughtUp to which the leader sends whole entries.

@@ -86,13 +86,15 @@ type loopState struct {
 
 	stallTimer     *time.Timer
 	stallCheckTime time.Time // Zero unless stallTimer is set.
+	// holderStallTimeout is the stall timeout of the groups with holders. See stalledFraction.
+	holderStallTimeout time.Duration
 }
 
 func newLoopState() loopState {
 	return loopState{
 		stores: map[GroupID]*logStore{}, replicas: map[GroupID]*replica{}, lastAppliers: map[GroupID]*applier{},
 		outboxes: map[outboxKey]*outbox{}, peerTimings: map[model.NodeID]*peerTiming{},
-		stallTimer:     time.NewTimer(defaultStallTimeout),
+		stallTimer: time.NewTimer(defaultStallTimeout), holderStallTimeout: minStallTimeout,
 		schedulerProbe: &schedulerProbe{}, firstWitnessedBoot: math.MaxUint64,
 		witnessedSuspensions: map[replicaKey]suspendRequest{},
 	}

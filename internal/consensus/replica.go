@@ -71,9 +71,8 @@ type replica struct {
 	progress          commitProgress
 	recentCommits     [2]uint64 // The commit index at the last two samples, older first.
 
-	holders        []uint64      // Replica IDs. Nil while every follower gets whole entries.
-	lastWholeIndex uint64        // With holders, the entries through it are still sent whole.
-	commitLatency  time.Duration // With holders, that of the slowest among the fastest half of the followers.
+	holders        []uint64 // Replica IDs. Nil while every follower gets whole entries.
+	lastWholeIndex uint64   // With holders, the entries through it are still sent whole.
 	payloadCheck   *payloadCheck
 }
 
