@@ -10,7 +10,7 @@ import (
 type HedgeOptions struct {
 	AttemptCount int
 	Delay        time.Duration // Zero starts an attempt only after a failure.
-	// IsCPUBound omits hedges while the class waits for CPU slots here, because other nodes are then likely busy too.
+	// IsCPUBound omits hedges while the cluster is congested, because they would wait for processors too.
 	IsCPUBound bool
 	// ShouldHedge is optional. While it returns false, a hedge is postponed by Delay.
 	ShouldHedge func() bool
@@ -91,5 +91,5 @@ func (r *Request) tryHedge(isCPUBound bool) bool {
 	if r.controller == nil {
 		return true
 	}
-	return (!isCPUBound || !r.controller.scheduler.hasWaiters(r.class)) && r.controller.hedges.tryTakeToken()
+	return (!isCPUBound || !r.controller.GetClusterLoad().IsCongested()) && r.controller.hedges.tryTakeToken()
 }

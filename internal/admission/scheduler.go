@@ -93,12 +93,6 @@ func (s *scheduler) getSliceAge(heldSlot *slot, now time.Duration) time.Duration
 	return now - time.Duration(heldSlot.sliceStartNanos.Load())
 }
 
-func (s *scheduler) hasWaiters(class Class) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.classes[class].waiterCount > 0
-}
-
 // GetIngestDelay returns for how long the next batch of tenant has waited for a CPU slot, or 0 if none waits.
 func (c *Controller) GetIngestDelay(tenant string) time.Duration {
 	if c == nil {

@@ -32,7 +32,9 @@ type changeList struct {
 // readChanges returns the changes of lookup. Equal lookups run on the same node, and share their reads. Those of
 // simultaneous incidents run on different ones, because one node cannot parse the records of all.
 func (r reader) readChanges(ctx context.Context, lookup changes.Lookup) (changeList, error) {
-	return changeRead.runOnOwner(ctx, r, fmt.Sprint(lookup.Names[:min(len(lookup.Names), 1)]), lookup)
+	return readOnce(ctx, func(ctx context.Context) (changeList, error) {
+		return changeRead.runOnOwner(ctx, r, fmt.Sprint(lookup.Names[:min(len(lookup.Names), 1)]), lookup)
+	}, changeRead.method, lookup)
 }
 
 func (r reader) listDirectoryEntries(ctx context.Context, task servicesTask) ([]changes.DirectoryEntry, error) {

@@ -14,13 +14,19 @@ import (
 
 // loadCoverage reads the coverage of the current window for the services in scope.
 func (a *coverageStage) loadCoverage(ctx context.Context) (err error) {
-	var names []string
-	if a.scope.Root != "" {
-		names = append(slices.Concat(a.scope.ListServices(), a.absentCallees), a.scope.Root)
-		slices.Sort(names)
-	}
-	a.coverage, err = a.GetCoverage(ctx, a.snapshot, slices.Compact(names), a.windows.current)
+	names := a.listCoveredServices()
+	a.coverage, err = readOnce(ctx, func(ctx context.Context) ([]coverage.Coverage, error) {
+		return a.GetCoverage(ctx, a.snapshot, names, a.windows.current)
+	}, names, a.windows.current)
 	return err
+}
+
+// listCoveredServices returns the sorted names whose coverage the scope needs, or nil for all.
+func (a *coverageStage) listCoveredServices() []string {
+	if a.scope.Root == "" {
+		return nil
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(slices.Concat(a.scope.ListServices(), a.absentCallees), a.scope.Root))))
 }
 
 // getServiceCoverage returns the coverage of each incomplete signal of services, and perhaps of others. It reads those

@@ -50,19 +50,12 @@ func (a *detectionStage) examineScope(ctx context.Context) error {
 	if err := a.findTenantStart(ctx); err != nil {
 		return err
 	}
-	observedFromNanos := a.findObservedStart()
 	a.historyStart = a.getExtent().Start
 	baselineEnd, err := a.scoreServices(ctx)
 	if err != nil {
 		return err
 	}
-	task := servicesTask{
-		Services: a.selectDetailedServices(), ObservedFromNanos: observedFromNanos,
-		MinEvidence: detect.ComputeMinEvidence(len(a.scope.Services)),
-	}
-	if len(a.scope.Services) > maxDetailedServices {
-		task.MinEvidence = detect.ClearEvidence // The symptoms are the same, and scopes of any size share them.
-	}
+	task := a.planDetails(a.selectDetailedServices())
 	for service := range a.scope.IterateNotable() {
 		service.Symptoms = nil
 	}
@@ -78,6 +71,17 @@ func (a *detectionStage) examineScope(ctx context.Context) error {
 		return a.examineServices(ctx, task, a.layout.divideCells(times))
 	}
 	return err
+}
+
+// planDetails returns the task of the detailStep, without its Layout and Progress.
+func (a *detectionStage) planDetails(services []string) servicesTask {
+	task := servicesTask{
+		Services: services, ObservedFromNanos: a.findObservedStart(), MinEvidence: detect.ComputeMinEvidence(len(a.scope.Services)),
+	}
+	if len(a.scope.Services) > maxDetailedServices {
+		task.MinEvidence = detect.ClearEvidence // The symptoms are the same, and scopes of any size share them.
+	}
+	return task
 }
 
 // findDilutedStart returns the first cells of a service whose degradation has begun in them, or before. If they are long,

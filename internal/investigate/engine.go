@@ -49,7 +49,6 @@ type Engine struct {
 	searchReasons    *prometheus.CounterVec
 	searchedSuspects prometheus.Counter
 	rateChanges      *cache.Cache[rateChangeKey, rateChange]
-	calleeHints      *cache.Cache[hintKey, calleeHint]
 	stepLatencies    admission.UsualLatencies // By the method of a remoteStep.
 }
 
@@ -92,7 +91,6 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		largeTenants:     cache.New[tenantSizeKey, model.EpochNumber](64 << 10),
 		examinedServices: newExaminedServices(options.Registerer),
 		rateChanges:      cache.New[rateChangeKey, rateChange](cacheBytes / 32),
-		calleeHints:      cache.New[hintKey, calleeHint](cacheBytes / 32),
 	}
 	e.searchReasons = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "epochstore_investigation_searches_total", Help: "Investigations that were no projection, by reason.",
@@ -173,6 +171,8 @@ func (e *Engine) ListHypotheses(ctx context.Context, snapshot catalog.Snapshot, 
 
 // searchRequest runs the stages up to three times, and returns the last run, which has a result.
 func (r reader) searchRequest(ctx context.Context, request Request, plan followUp) (search, error) {
+	ctx, stopReadAhead := withReadAhead(ctx)
+	defer stopReadAhead()
 	first, err := r.searchCauses(ctx, request, plan)
 	if err != nil || first.result != nil {
 		return first, err

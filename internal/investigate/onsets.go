@@ -91,7 +91,7 @@ func (a *onsetStage) readLookback(
 func (a *onsetStage) layOutLookback(cells precision) cellLayout {
 	const stepNanos = 4 * minute
 	current := a.windows.current
-	if a.isLarge && current.End-current.Start >= stepNanos && a.windows.retainedFrom <= getHistoryLimit(current.Start-stepNanos) {
+	if (a.isLarge || a.tenantSize > 2*smallScopeSize) && current.End-current.Start >= stepNanos && a.windows.retainedFrom <= getHistoryLimit(current.Start-stepNanos) {
 		current = model.TimeRange{Start: model.FloorTime(current.Start, stepNanos), End: roundPastEnd(current.End, a.snapshot.Epoch.SealedAt)}
 		cells.cellsPerWindow += (stepNanos + minute) / summary.BucketNanos
 	}

@@ -136,7 +136,6 @@ func (e *Engine) ClearCaches() {
 	e.results.Clear()
 	e.rowCounts.Clear()
 	e.rateChanges.Clear()
-	e.calleeHints.Clear()
 	e.findings.Clear()
 	e.largeTenants.Clear()
 	e.callGraphs.Clear()

@@ -96,7 +96,9 @@ func (s remoteStep[Element]) runOnOwners(ctx context.Context, r reader, task ser
 	if len(task.Services)+len(task.Partitions) == 0 {
 		task.Partitions = rollup.ListPartitions()
 	}
-	return s.dispatchTask(ctx, r, task, stragglerDelay)
+	return readOnce(ctx, func(ctx context.Context) ([]Element, error) {
+		return s.dispatchTask(ctx, r, task, stragglerDelay)
+	}, s.method, task)
 }
 
 // dispatchTask runs each part of task on its owner. It also sends the part of an owner that is unreachable or a
@@ -114,7 +116,8 @@ func (s remoteStep[Element]) dispatchTask(
 	err := admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) (err error) {
 		defer stragglers.RecordFinish()
 		options := admission.HedgeOptions{
-			AttemptCount: 2, Delay: hedgeDelay, IsFinal: func(err error) bool { return !isUnreachable(err) },
+			AttemptCount: 2, Delay: hedgeDelay, IsCPUBound: true,
+			IsFinal: func(err error) bool { return !isUnreachable(err) },
 			ShouldHedge: func() bool { return stragglers.IsLate() && r.hasStandbys(parts[index]) },
 		}
 		runAttempt := func(ctx context.Context, attempt admission.Attempt) ([]Element, error) {

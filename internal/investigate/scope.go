@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 const (
@@ -126,10 +127,10 @@ func (a *screenStage) screenWindow(ctx context.Context, defaultEnd, searchEnd in
 
 // screenHealth finds the scope, and reads its health in a.windows.
 func (a *screenStage) screenHealth(ctx context.Context) error {
-	if err := a.estimateTenantSize(ctx); err != nil {
+	if err := a.describeTenant(ctx); err != nil {
 		return err
 	}
-	a.layout, a.isFleetWide, a.isLarge, a.absentCallees = weekPrecision.layOutCells(a.windows), false, a.tenantSize > 2*smallScopeSize, nil
+	a.layout, a.isFleetWide, a.isLarge, a.absentCallees = weekPrecision.layOutCells(a.windows), false, false, nil
 	if a.request.Service == "" {
 		a.layout = healthPrecision.layOutCells(a.windows.extendToMinute())
 	}
@@ -140,6 +141,7 @@ func (a *screenStage) screenHealth(ctx context.Context) error {
 	if a.request.Service == "" {
 		return a.screenFleet(ctx)
 	}
+	a.startReadAhead(ctx)
 	if err := a.screenDownstream(ctx, []string{a.request.Service}); err != nil {
 		return err
 	}
@@ -170,9 +172,8 @@ func (a *screenStage) widenScope(ctx context.Context) error {
 }
 
 func (a *screenStage) screenFleet(ctx context.Context) error {
-	a.isFleetWide = true
+	a.isFleetWide, a.isLarge = true, a.tenantSize > 2*smallScopeSize
 	services, err := a.runScreen(ctx, nil)
-	a.storeFleetHints(services)
 	a.scope.SetFleet(services)
 	return err
 }
@@ -180,6 +181,7 @@ func (a *screenStage) screenFleet(ctx context.Context) error {
 // screenDownstream adds those of names that have records, and the services that their peer attributes name.
 func (a *screenStage) screenDownstream(ctx context.Context, names []string) error {
 	knownFindings := map[string]*detect.Findings{}
+	a.isLarge = a.isLarge || a.isRecordedScopeLarge(names)
 	for len(names) > 0 {
 		if err := a.readHealth(ctx, names, knownFindings); err != nil {
 			return err
@@ -188,9 +190,7 @@ func (a *screenStage) screenDownstream(ctx context.Context, names []string) erro
 		for _, name := range names {
 			service := knownFindings[name]
 			if service != nil && a.scope.Services[name] == nil {
-				callees := listCalleeNames(service)
-				a.storeHint(name, callees)
-				a.scope.Services[name], nextNames = service, append(nextNames, callees...)
+				a.scope.Services[name], nextNames = service, append(nextNames, listCalleeNames(service)...)
 			} else if a.scope.Services[name] == nil {
 				a.absentCallees = append(a.absentCallees, name)
 			}
@@ -207,4 +207,43 @@ func (a *screenStage) screenDownstream(ctx context.Context, names []string) erro
 	}
 	a.scope.ConnectPeers()
 	return nil
+}
+
+// isRecordedScopeLarge reports whether a new scope of names has over smallScopeSize services in the record.
+func (a *screenStage) isRecordedScopeLarge(names []string) bool {
+	isAbsent := func(name string) bool { return a.record.GetService(name) == nil }
+	return a.record != nil && len(a.scope.Services) == 0 &&
+		len(slices.DeleteFunc(listRecordedCallees(a.record, names), isAbsent)) > smallScopeSize
+}
+
+// readHealth adds to knownFindings the health of those of names that it lacks. It saves round trips by adding what they call
+// according to the record, directly or not.
+func (a *screenStage) readHealth(ctx context.Context, names []string, knownFindings map[string]*detect.Findings) error {
+	var services []string
+	for _, name := range listRecordedCallees(a.record, names) {
+		if _, isKnown := knownFindings[name]; !isKnown && a.scope.Services[name] == nil {
+			knownFindings[name], services = nil, append(services, name)
+		}
+	}
+	if len(services) == 0 {
+		return nil
+	}
+	findings, err := a.runScreen(ctx, services)
+	for _, service := range findings {
+		knownFindings[service.Service] = service
+	}
+	return err
+}
+
+// listCalleeNames returns the service names for which the peers of service can stand.
+func listCalleeNames(service *detect.Findings) (names []string) {
+	for _, peer := range service.Peers {
+		semconv.MatchService(peer.Name, peer.Kind, func(name string) bool {
+			if name != "" {
+				names = append(names, name)
+			}
+			return false
+		})
+	}
+	return slices.Compact(names)
 }

@@ -53,7 +53,7 @@ func (r reader) screenService(timeline *changepoint.Timeline, task servicesTask,
 
 // runScreen screens services, or the whole tenant, on a.layout. It omits some services that have no record there.
 func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*detect.Findings, error) {
-	if services == nil || len(services) > 2*smallScopeSize {
+	if services == nil || a.isLarge {
 		if err := waitForTurn(ctx, true); err != nil {
 			return nil, err
 		}

@@ -35,7 +35,9 @@ type scopeReader struct {
 	// isFleetWide means that the health of all services was read.
 	isFleetWide bool
 	tenantSize  int // An estimate of the number of its services.
-	followUp    followUp
+	// record is that of the snapshot, if its ticks have observed the end of the current window. It can be nil.
+	record   *analysis.Record
+	followUp followUp
 	// historyStart is the start of the first cell of the screen with a record of the scope. examineScope sets it.
 	historyStart int64
 }

@@ -32,6 +32,21 @@ func (a *scopeReader) isSmallTenant() bool {
 	return a.tenantSize <= 2*smallScopeSize
 }
 
+// describeTenant sets a.record and a.tenantSize. The standing analysis depends on no earlier record.
+func (a *scopeReader) describeTenant(ctx context.Context) (err error) {
+	if a.record = nil; !a.followUp.isStanding {
+		a.record, err = a.loadRecord(ctx)
+	}
+	if err != nil {
+		return err
+	} else if a.record == nil || a.windows.current.End <= a.record.ObservedFromNanos {
+		a.record = nil
+		return a.estimateTenantSize(ctx)
+	}
+	a.tenantSize = len(a.record.Fleet.Services)
+	return nil
+}
+
 // estimateTenantSize sets a.tenantSize from a few partitions, in the last minute of the current window.
 func (a *scopeReader) estimateTenantSize(ctx context.Context) error {
 	grid := summary.NewGrid(model.TimeRange{Start: a.windows.current.End - 1, End: a.windows.current.End}, minute)
@@ -84,7 +99,7 @@ func (r reader) readCallers(ctx context.Context, task servicesTask) ([]findingsE
 
 // listCallers returns the result of the callerStep for each service of the tenant that has a selected peer in grid. The
 // findings are shared, so the caller must not change them.
-func (r reader) listCallers(ctx context.Context, grid summary.Grid, isSelected func(summary.Peer) bool) (callers []*detect.Findings, _ error) {
+func (r reader) listCallers(ctx context.Context, grid summary.Grid, isSelected func(summary.Peer) bool) ([]*detect.Findings, error) {
 	services, err := r.callGraphs.GetOrCompute(ctx, r.hashWithEpoch(grid), func(ctx context.Context) (_ []*detect.Findings, sizeBytes int64, _ error) {
 		const peerBytes = 64
 		services, err := callerStep.runOnOwners(ctx, r, servicesTask{Layout: cellLayout{Grids: summary.Grids{grid}}})
@@ -93,12 +108,16 @@ func (r reader) listCallers(ctx context.Context, grid summary.Grid, isSelected f
 		}
 		return services, sizeBytes, err
 	})
+	return selectCallers(services, isSelected), err
+}
+
+func selectCallers(services []*detect.Findings, isSelected func(summary.Peer) bool) (callers []*detect.Findings) {
 	for _, service := range services {
 		if slices.ContainsFunc(service.Peers, isSelected) {
 			callers = append(callers, service)
 		}
 	}
-	return callers, err
+	return callers
 }
 
 // listTenantCallers returns the services that have a selected peer: those in scope, and then the others of the tenant,
@@ -113,7 +132,12 @@ func (a *scopeReader) listTenantCallers(ctx context.Context, isSelected func(sum
 	if !a.isFleetWide {
 		end := a.windows.current.End
 		var others []*detect.Findings
-		others, err = a.listCallers(ctx, summary.NewGrid(model.TimeRange{Start: end - defaultCurrentNanos, End: end}, defaultCurrentNanos), isSelected)
+		if a.record != nil {
+			others = selectCallers(a.record.Fleet.Services, isSelected)
+		} else {
+			grid := summary.NewGrid(model.TimeRange{Start: end - defaultCurrentNanos, End: end}, defaultCurrentNanos)
+			others, err = a.listCallers(ctx, grid, isSelected)
+		}
 		callers = append(callers, slices.DeleteFunc(others, func(other *detect.Findings) bool {
 			return a.scope.Services[other.Service] != nil
 		})...)

@@ -55,10 +55,7 @@ func (a *coverageStage) measureBounds(ctx context.Context) ([]*bounds.Result, er
 	if len(a.scope.Services) == 0 {
 		return nil, nil
 	}
-	task := servicesTask{Layout: boundsPrecision.layOutCells(a.windows), IsOngoing: a.request.Current.IsZero()}
-	if a.scope.Root != "" {
-		task.Services = a.scope.ListServices()
-	}
+	task := a.planBounds()
 	results := map[string]*bounds.Result{}
 	if err := a.readBounds(ctx, task, results); err != nil {
 		return nil, err
@@ -82,6 +79,14 @@ func (a *coverageStage) measureBounds(ctx context.Context) ([]*bounds.Result, er
 		return cmp.Compare(left.Service, right.Service)
 	})
 	return sortedResults, a.removeRouteMixes(ctx, task.Layout, sortedResults)
+}
+
+func (a *coverageStage) planBounds() servicesTask {
+	task := servicesTask{Layout: boundsPrecision.layOutCells(a.windows), IsOngoing: a.request.Current.IsZero()}
+	if a.scope.Root != "" {
+		task.Services = a.scope.ListServices()
+	}
+	return task
 }
 
 // removeRouteMixes removes the changes of a mean or a rate in a metric, on the cells of layout, that the shares of its routes
