@@ -105,21 +105,22 @@ type Options struct {
 
 // Controller owns the resources of one node. It is safe for concurrent use. A nil Controller limits nothing.
 type Controller struct {
-	scheduler       *scheduler
-	memory          *memoryPool
-	retries, hedges tokenBucket
-	executingReads  executingReads
-	origins         originTable
-	loads           loadTable
+	scheduler                   *scheduler
+	memory                      *memoryPool
+	retries, hedges, nodeHedges tokenBucket
+	executingReads              executingReads
+	origins                     originTable
+	loads                       loadTable
 }
 
 // NewController returns a Controller. It starts no goroutine.
 func NewController(options Options) *Controller {
 	c := &Controller{
-		scheduler: newScheduler(int64(cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)))),
-		memory:    newMemoryPool(cmp.Or(options.MemoryBytes, 4<<30)),
-		retries:   tokenBucket{capacity: retryBurstCount, tokensPerSecond: retriesPerSecond},
-		hedges:    tokenBucket{capacity: hedgeBurstCount, tokensPerSecond: hedgesPerSecond},
+		scheduler:  newScheduler(int64(cmp.Or(options.ProcessorCount, runtime.GOMAXPROCS(0)))),
+		memory:     newMemoryPool(cmp.Or(options.MemoryBytes, 4<<30)),
+		retries:    tokenBucket{capacity: retryBurstCount, tokensPerSecond: retriesPerSecond},
+		hedges:     tokenBucket{capacity: hedgeBurstCount, tokensPerSecond: hedgesPerSecond},
+		nodeHedges: tokenBucket{capacity: nodeHedgeBurstCount, tokensPerSecond: hedgesPerSecond},
 	}
 	c.loads.own.Store(&Load{})
 	c.executingReads.requests = map[*Request]executingRead{}

@@ -10,7 +10,8 @@ import (
 type HedgeOptions struct {
 	AttemptCount int
 	Delay        time.Duration // Zero starts an attempt only after a failure.
-	// IsCPUBound omits hedges while the cluster is congested, because they would wait for processors too.
+	// IsCPUBound means that the calls compute on other nodes. Their hedges have a larger budget, but none while the cluster is
+	// congested, because they would wait for processors too.
 	IsCPUBound bool
 	// ShouldHedge is optional. While it returns false, a hedge is postponed by Delay.
 	ShouldHedge func() bool
@@ -33,8 +34,10 @@ func Hedge[Result any](
 	ctx context.Context, options HedgeOptions, call func(context.Context, Attempt) (Result, error),
 ) (Result, error) {
 	request := getScope(ctx).request
-	if request.controller != nil {
-		request.controller.hedges.add(tokensPerHedgedCall)
+	if options.IsCPUBound && request.controller != nil {
+		request.controller.nodeHedges.add(tokensPerNodeCall)
+	} else if request.controller != nil {
+		request.controller.hedges.add(tokensPerOperation)
 	}
 	suspension := Suspend(ctx)
 	defer suspension.Resume()
@@ -91,5 +94,8 @@ func (r *Request) tryHedge(isCPUBound bool) bool {
 	if r.controller == nil {
 		return true
 	}
-	return (!isCPUBound || !r.controller.GetClusterLoad().IsCongested()) && r.controller.hedges.tryTakeToken()
+	if isCPUBound {
+		return !r.controller.GetClusterLoad().IsCongested() && r.controller.nodeHedges.tryTakeToken()
+	}
+	return r.controller.hedges.tryTakeToken()
 }

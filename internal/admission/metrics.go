@@ -61,7 +61,7 @@ func (c *Controller) collectMetrics(output chan<- prometheus.Metric) {
 	addCounter(panicsMetric, float64(GetPanicCount()))
 	addCounter(budgetRefusalsMetric, float64(c.origins.taskRefusalCount.Load()), "tasks")
 	addCounter(budgetRefusalsMetric, float64(c.origins.rowRefusalCount.Load()), "rows")
-	for kind, budget := range map[string]*tokenBucket{"retry": &c.retries, "hedge": &c.hedges} {
+	for kind, budget := range map[string]*tokenBucket{"retry": &c.retries, "hedge": &c.hedges, "node_hedge": &c.nodeHedges} {
 		addCounter(extraAttemptsMetric, float64(budget.grantedCount.Load()), kind, "granted")
 		addCounter(extraAttemptsMetric, float64(budget.deniedCount.Load()), kind, "denied")
 	}

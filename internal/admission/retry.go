@@ -9,16 +9,16 @@ import (
 	"time"
 )
 
-// Each operation adds tokensPerOperation to the node's budget of retries, or tokensPerHedgedCall to that of hedges. Each
-// failed retry, or each hedge, takes one token. The refill by time serves a node with few operations.
+// Each operation adds tokensPerOperation to the node's budget, and each failed retry, or each hedge, takes one token.
+// The refill by time serves a node with few operations.
 const (
 	tokensPerOperation = 0.1
 	retryBurstCount    = 200
 	retriesPerSecond   = 100
-	// Hedges suffice for a quarter of the nodes being slow, also in a burst of fleet-wide reads.
-	tokensPerHedgedCall = 0.25
-	hedgeBurstCount     = 64
-	hedgesPerSecond     = 2
+	hedgeBurstCount    = 16
+	hedgesPerSecond    = 2
+	// The budget for HedgeOptions.IsCPUBound suffices for a quarter of the nodes being slow, also in a burst of reads.
+	tokensPerNodeCall, nodeHedgeBurstCount = 0.25, 64
 )
 
 // tokenBucket is full when it is created.

@@ -41,7 +41,7 @@ func TestHedge(t *testing.T) {
 		callFirst                    func(context.Context, Attempt) error
 		minExtraCount, maxExtraCount int64
 	}{
-		{"slow", func(ctx context.Context, _ Attempt) error { return Sleep(ctx, time.Second) }, 250, 340},
+		{"slow", func(ctx context.Context, _ Attempt) error { return Sleep(ctx, time.Second) }, 90, 140},
 		{"slow with progress", func(ctx context.Context, attempt Attempt) error {
 			attempt.ReportProgress()
 			return Sleep(ctx, time.Second)

@@ -44,7 +44,7 @@ func (c replicatedCall[Item]) callNodes(ctx context.Context, items []Item, exclu
 	err := admission.ForEach(ctx, len(peers), len(peers), func(ctx context.Context, index int) (err error) {
 		defer stragglers.RecordFinish()
 		peer, options := peers[index], admission.HedgeOptions{
-			AttemptCount: 2, Delay: hedgeDelay, IsFinal: isOverInstanceLimit,
+			AttemptCount: 2, Delay: hedgeDelay, IsCPUBound: true, IsFinal: isOverInstanceLimit,
 			ShouldHedge: func() bool { return len(excludedPeers) == 0 && stragglers.IsLate() },
 		}
 		if peer.ID == self.ID { // This node tries every copy of a table.

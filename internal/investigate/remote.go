@@ -117,7 +117,7 @@ func (s remoteStep[Element]) dispatchTask(
 		defer stragglers.RecordFinish()
 		options := admission.HedgeOptions{
 			AttemptCount: 2, Delay: hedgeDelay, IsCPUBound: true,
-			IsFinal: func(err error) bool { return !isUnreachable(err) },
+			IsFinal:     func(err error) bool { return !isUnreachable(err) },
 			ShouldHedge: func() bool { return stragglers.IsLate() && r.hasStandbys(parts[index]) },
 		}
 		runAttempt := func(ctx context.Context, attempt admission.Attempt) ([]Element, error) {

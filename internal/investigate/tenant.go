@@ -34,7 +34,7 @@ func (a *scopeReader) isSmallTenant() bool {
 
 // describeTenant sets a.record and a.tenantSize. The standing analysis depends on no earlier record.
 func (a *scopeReader) describeTenant(ctx context.Context) (err error) {
-	if a.record = nil; !a.followUp.isStanding {
+	if a.record = nil; !a.followUp.isStanding() {
 		a.record, err = a.loadRecord(ctx)
 	}
 	if err != nil {
