@@ -15,7 +15,7 @@ func Run(ctx context.Context, work func(ctx context.Context) error) (err error) 
 	if err := parent.yield(ctx); err != nil {
 		return err
 	}
-	if parent.request.controller == nil || parent.slot != nil {
+	if parent.request.controller == nil || parent.slot != nil || ctx.Value(unqueuedKey{}) != nil {
 		return work(ctx)
 	}
 	wasHolder := setSlotHolder(true)
@@ -72,6 +72,17 @@ func WithPauses(ctx context.Context, maxDelay time.Duration) context.Context {
 	pausingScope := *getScope(ctx)
 	pausingScope.Context, pausingScope.pauseDeadline = ctx, time.Now().Add(maxDelay)
 	return &pausingScope
+}
+
+type unqueuedKey struct{}
+
+// WithoutQueueing returns ctx for work of a few milliseconds that a user waits for. Run then takes no CPU slot on this node,
+// because the wait for one would be far longer than the work. It has no effect while the node is behind.
+func WithoutQueueing(ctx context.Context) context.Context {
+	if getScope(ctx).request.class != Investigation || GetLoad(ctx).IsBehind() {
+		return ctx
+	}
+	return context.WithValue(ctx, unqueuedKey{}, true)
 }
 
 // Suspension is the result of Suspend.

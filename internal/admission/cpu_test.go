@@ -385,3 +385,20 @@ func TestBackfillGetsSpareSlotsAndIsRefusedWithoutThem(t *testing.T) {
 		}
 	})
 }
+
+func TestWithoutQueueingTakesNoSlotUnlessTheNodeIsBehind(t *testing.T) {
+	for _, load := range []Load{{}, {Cause: IngestDelay}} {
+		controller := NewController(Options{})
+		controller.SetLoad(load)
+		ctx, request := controller.Start(t.Context(), Investigation, "a")
+		err := Run(WithoutQueueing(ctx), func(ctx context.Context) error {
+			if hasSlot := getScope(ctx).slot != nil; hasSlot != load.IsBehind() {
+				t.Errorf("load=%+v: has_slot=%t", load, hasSlot)
+			}
+			return nil
+		})
+		if request.Finish(); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -40,7 +40,7 @@ type Engine struct {
 	samples          *cache.Cache[readKey, []*callgraph.Span]
 	results          *cache.Cache[readKey, cbor.RawMessage] // Of an ownedRead, or of one of its queries.
 	selections       *cache.Cache[xxh3.Uint128, querySelection]
-	rowCounts        *cache.Cache[xxh3.Uint128, rowsID]
+	rowCounts        *cache.Cache[rowCountKey, rowsID]
 	findings         *cache.Cache[findingsKey, []findingsEntry]
 	callGraphs       *cache.Cache[xxh3.Uint128, []*detect.Findings]
 	largeTenants     *cache.Cache[tenantSizeKey, model.EpochNumber]
@@ -85,7 +85,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		samples:          cache.New[readKey, []*callgraph.Span](cacheBytes - cacheBytes/8 - cacheBytes/32 - cacheBytes/16),
 		results:          cache.New[readKey, cbor.RawMessage](cacheBytes / 8),
 		selections:       cache.New[xxh3.Uint128, querySelection](cacheBytes / 64),
-		rowCounts:        cache.New[xxh3.Uint128, rowsID](cacheBytes / 64),
+		rowCounts:        cache.New[rowCountKey, rowsID](cacheBytes / 64),
 		findings:         cache.New[findingsKey, []findingsEntry](findingsBytes - findingsBytes/4),
 		callGraphs:       cache.New[xxh3.Uint128, []*detect.Findings](findingsBytes / 4),
 		largeTenants:     cache.New[tenantSizeKey, model.EpochNumber](64 << 10),
@@ -99,6 +99,8 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		Name: "epochstore_investigation_searched_suspects_total", Help: "Services that a projection has searched by themselves.",
 	})
 	if e.Transport != nil {
+		evidenceStep.register(e)
+		evidencePrefetchStep.register(e)
 		suspectStep.register(e)
 		vectorStep.register(e)
 		healthStep.register(e)

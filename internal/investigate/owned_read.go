@@ -12,6 +12,8 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -96,7 +98,10 @@ func (r reader) identifyRows(
 func (r reader) identifyRowsWithoutMargin(
 	ctx context.Context, signal model.Signal, services []string, times model.TimeRange,
 ) (rowsID, error) {
-	key := r.hashWithEpoch(signal, services, times)
+	key, err := r.buildRowCountKey(ctx, signal, services, times)
+	if err != nil {
+		return rowsID{}, err
+	}
 	id, err := r.rowCounts.GetOrCompute(ctx, key, func(ctx context.Context) (id rowsID, _ int64, _ error) {
 		rowCount, isKnown, err := r.Rollups.CountStoredRows(ctx, r.snapshot, signal, services, times)
 		if isKnown {
@@ -109,6 +114,28 @@ func (r reader) identifyRowsWithoutMargin(
 		id.stored, err = r.Queries.IdentifyRows(ctx, r.snapshot, signal, services, times)
 	}
 	return id, err
+}
+
+// rowCountKey identifies a selection of rows in all snapshots between which the rollups know it to be unchanged.
+type rowCountKey struct {
+	generation
+	selection xxh3.Uint128
+	version   rollup.Version // Zero if selection has the epoch.
+}
+
+// buildRowCountKey takes no CPU slot, so the owner of a single service validates a cached result without any wait.
+func (r reader) buildRowCountKey(
+	ctx context.Context, signal model.Signal, services []string, times model.TimeRange,
+) (rowCountKey, error) {
+	if len(services) != 1 || times.IsEmpty() || times.Intersect(summary.ValidTimes) != times {
+		return rowCountKey{selection: r.hashWithEpoch(signal, services, times)}, nil
+	}
+	partitions := []rollup.Partition{rollup.GetPartition(r.snapshot.Tenant, services[0])}
+	versions, err := r.Rollups.GetVersions(ctx, r.snapshot, partitions, summary.Grids{summary.NewGrid(times, summary.BucketNanos)})
+	if err != nil {
+		return rowCountKey{}, err
+	}
+	return rowCountKey{r.getGeneration(), xxh3.Hash128(wire.Marshal([]any{signal, services, times})), versions[0]}, nil
 }
 
 // hashWithEpoch returns a key for a function of arguments and the snapshot.

@@ -1,17 +1,16 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
-	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -20,7 +19,8 @@ const (
 	maxPrefetchedRoots = 256
 	// The slices that have ended within prefetchedAgeNanos can still get records. For a new episode, older ones are read too.
 	prefetchedAgeNanos, firstPrefetchedAgeNanos = 90 * second, defaultCurrentNanos
-	prefetchConcurrency                         = 8
+	// prefetchHedgeDelay is long, because the rows are needed on the owner.
+	prefetchHedgeDelay = 5 * time.Second
 )
 
 // Prefetch makes the owners of the rollups cache what the likely projections of record read of recent times. previous is the
@@ -48,43 +48,40 @@ func (r reader) prefetchEvidence(ctx context.Context, record, previous *analysis
 	if record.HasNewEpisode(previous) {
 		ageNanos = firstPrefetchedAgeNanos
 	}
-	roots, isRead := record.ListRoots(maxPrefetchedRoots), map[string]bool{}
+	var batch evidenceBatch
+	roots := record.ListRoots(maxPrefetchedRoots)
 	for _, window := range append([]report.Window{{}}, listRecentSlices(record.Current.End, ageNanos)...) {
-		requestsByService := map[string][]query.Request{}
-		err := admission.Run(ctx, func(context.Context) error {
-			for _, q := range r.listProjectedQueries(record, roots, window) {
-				if key, err := json.Marshal(q.Request); err == nil && !isRead[string(key)] {
-					isRead[string(key)] = true
-					requestsByService[q.GetService()] = append(requestsByService[q.GetService()], q.Request)
-				}
+		err := admission.Run(ctx, func(ctx context.Context) (err error) {
+			for index := 0; index < len(roots) && err == nil; index++ {
+				err = cmp.Or(r.addProjectedQueries(&batch, record, Request{Service: roots[index], Current: window}), admission.Yield(ctx))
 			}
-			return nil
+			return err
 		})
+		if err == nil && len(batch.task.Services) > 0 {
+			_, err = evidencePrefetchStep.dispatchTask(ctx, r, batch.task, prefetchHedgeDelay)
+		}
 		if err != nil {
 			return err
 		}
-		services := slices.Collect(maps.Keys(requestsByService))
-		err = admission.ForEach(ctx, len(services), prefetchConcurrency, func(ctx context.Context, index int) error {
-			_, err := r.queryOwner(ctx, services[index], requestsByService[services[index]]...)
-			return err
-		})
-		if err != nil {
-			return err
-		}
+		batch.task = servicesTask{Queries: map[string][]json.RawMessage{}}
 	}
 	return nil
 }
 
-// listProjectedQueries returns the evidence queries of a request about each of roots with the window current.
-func (r reader) listProjectedQueries(record *analysis.Record, roots []string, current report.Window) (queries []*report.Query) {
-	for _, root := range roots {
-		if p, _, _ := r.newProjection(record, Request{Service: root, Current: current}); p != nil {
-			for _, plan := range p.planEpisodes() {
-				queries = append(queries, plan.Queries...)
+// addProjectedQueries adds the evidence queries of request that other requests share.
+func (r reader) addProjectedQueries(batch *evidenceBatch, record *analysis.Record, request Request) (err error) {
+	p, _, err := r.newProjection(record, request)
+	if p == nil {
+		return err
+	}
+	for _, plan := range p.planEpisodes() {
+		for _, q := range plan.Queries {
+			if !q.IsOfWholeWindow || request.Current.IsZero() {
+				err = cmp.Or(err, batch.addQuery(q))
 			}
 		}
 	}
-	return queries
+	return err
 }
 
 // listRecentSlices returns the slices of up to 4 minutes that have ended within ageNanos before tickNanos, the latest first.

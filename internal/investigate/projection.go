@@ -282,8 +282,8 @@ func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.A
 	}
 	selectSymptoms := func(symptoms []*detect.Symptom) []*detect.Symptom {
 		return slices.DeleteFunc(slices.Clone(symptoms), func(symptom *detect.Symptom) bool {
-			return p.scope.Services[symptom.Service] == nil || !p.request.Current.IsZero() &&
-				(!p.scope.Timeline.GetTimes(symptom.Cells).Overlaps(p.windows.current) || p.isMember(symptom.Service))
+			return p.scope.Services[symptom.Service] == nil || !symptom.IsOngoing && p.isMember(symptom.Service) ||
+				!p.request.Current.IsZero() && !p.scope.Timeline.GetTimes(symptom.Cells).Overlaps(p.windows.current)
 		})
 	}
 	p.unexplained = selectSymptoms(record.Unexplained)

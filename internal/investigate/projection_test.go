@@ -326,6 +326,30 @@ func TestAnEpisodeKeepsItsIDAndStaysAfterItsEnd(t *testing.T) {
 	}
 }
 
+func TestAKnownEpisodeNeedsLessEvidenceThanTheFleetsThreshold(t *testing.T) {
+	fleet := findScenario("failing dependency").fleet
+	fleet.instrumentation, fleet.window = peerNames, 3*time.Minute
+	fleet.generateRows()
+	f := newAnalyzedFleet(t, &fleet)
+	f.runTick(2 * time.Minute)
+	r, previous := reader{f.engine, f.getSnapshot()}, f.record
+	end := getDefaultEnd(r.snapshot.Epoch.SealedAt)
+	// The search of the fleet has found nothing.
+	content := &analysis.Content{Current: model.TimeRange{Start: end - defaultCurrentNanos, End: end}, Fleet: previous.Fleet}
+	content.Callees = previous.Callees
+	retests, err := r.retestEpisodes(t.Context(), content.ListMissingEpisodes(previous), end)
+	if err != nil {
+		t.Fatal(err)
+	}
+	content.TrackEpisodes(previous, retests, 0)
+	f.record = analysis.NewRecord(content)
+	result := f.project(Request{})
+	checkCauses(t, result, "rates-api dependency map[]")
+	if episode := content.Episodes[0]; episode.ID != previous.Episodes[0].ID || episode.MissedCount != 0 {
+		t.Errorf("episode=%+v, expected id=%s from the retest", episode, previous.Episodes[0].ID)
+	}
+}
+
 func TestPrefetchEvidenceReadsTheCurrentRowsOfLaterProjections(t *testing.T) {
 	fleet := findScenario("two faults").fleet
 	fleet.instrumentation, fleet.window = peerNames, 4*time.Minute
@@ -341,7 +365,7 @@ func TestPrefetchEvidenceReadsTheCurrentRowsOfLaterProjections(t *testing.T) {
 			p, _, _ := reader{f.engine, f.getSnapshot()}.newProjection(f.record, Request{Service: root, Current: f.getWindow(start, start+75*time.Second)})
 			plans := p.planEpisodes()
 			for _, plan := range plans { // In a cluster, the rollups answer these.
-				plan.Queries = slices.DeleteFunc(plan.Queries, func(q *report.Query) bool { return slices.Equal(q.Request.GroupBy, []string{"outcome"}) })
+				plan.Queries = slices.DeleteFunc(plan.Queries, func(q *report.Query) bool { return q.IsOfWholeWindow })
 			}
 			missCount := f.engine.results.GetStatistics().MissCount
 			if err := p.runEvidence(t.Context(), plans); err != nil || f.engine.results.GetStatistics().MissCount != missCount {

@@ -3,6 +3,7 @@ package investigate
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -38,6 +39,8 @@ type servicesTask struct {
 	Change metrics.NamedChange   `cbor:"40,keyasint,omitzero"`
 	Metric string                `cbor:"7,keyasint,omitempty"`
 	Stops  map[string][]stopTask `cbor:"30,keyasint,omitempty"` // For the stopStep.
+	// Queries has the encoded requests of each service, for the evidenceStep.
+	Queries map[string][]json.RawMessage `cbor:"31,keyasint,omitempty"`
 	// Omitted has the tables that the detailStep need not read for a service.
 	Omitted map[string]summary.Tables `cbor:"20,keyasint,omitempty"`
 	// MinEvidence is what the scope needs of one symptom.
@@ -193,7 +196,7 @@ func (r reader) divideTask(task servicesTask, avoidedNodeIDs ...model.NodeID) (p
 	}
 	for _, part := range parts {
 		part.Progress, part.Omitted = selectKeys(task.Progress, part.Services), selectKeys(task.Omitted, part.Services)
-		part.Stops = selectKeys(task.Stops, part.Services)
+		part.Stops, part.Queries = selectKeys(task.Stops, part.Services), selectKeys(task.Queries, part.Services)
 	}
 	return parts
 }

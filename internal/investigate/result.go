@@ -3,14 +3,12 @@ package investigate
 import (
 	"context"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/query"
 )
 
 // buildAnalysis runs the evidence queries of diagnoses, which a search has found.
@@ -47,33 +45,6 @@ func (a *coverageStage) newAnalysis(windows callgraph.Windows, plans []*report.C
 
 func (a *scopeReader) getPlanOptions(windows callgraph.Windows) report.PlanOptions {
 	return report.PlanOptions{Windows: windows, ListsExplained: len(a.request.Alerts) > 0}
-}
-
-// runEvidence sets the rows of the queries of plans. Each runs on the owner of its service, which has the row counts that
-// validate its cached result.
-func (r reader) runEvidence(ctx context.Context, plans []*report.CausePlan) error {
-	var services []string
-	queriesByService := map[string][]*report.Query{}
-	for _, plan := range plans {
-		for _, q := range plan.Queries {
-			service := q.GetService()
-			if queriesByService[service] = append(queriesByService[service], q); len(queriesByService[service]) == 1 {
-				services = append(services, service)
-			}
-		}
-	}
-	return admission.ForEach(ctx, len(services), len(services), func(ctx context.Context, serviceIndex int) error {
-		queries := queriesByService[services[serviceIndex]]
-		requests := make([]query.Request, len(queries))
-		for index := range queries {
-			requests[index] = queries[index].Request
-		}
-		rows, err := r.queryOwner(ctx, services[serviceIndex], requests...)
-		for index := range rows {
-			queries[index].Rows = rows[index]
-		}
-		return err
-	})
 }
 
 // getReportedWindows returns the windows of the request, with those of the first cause in place of any that it omits.

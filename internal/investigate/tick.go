@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -31,18 +32,29 @@ func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, pr
 	if err != nil || found.stage == nil || found.stage.windows.current.End != end || found.analysis.Expiry != "" {
 		return nil, err
 	}
-	stage, outcome := found.stage, &found.analysis
-	if err := stage.discoverConsumers(ctx); err != nil {
+	if err := found.stage.discoverConsumers(ctx); err != nil {
 		return nil, err
 	}
+	content := found.buildContent()
+	if end < tick {
+		gap := "Most senders are late, so only the records before " + report.FormatClock(end) + " were searched."
+		content.Omissions, content.SharedNotes = append(content.Omissions, gap), append(content.SharedNotes, gap)
+	}
+	retests, err := r.retestEpisodes(ctx, content.ListMissingEpisodes(previous), end)
+	if err != nil {
+		return nil, err
+	}
+	content.TrackEpisodes(previous, retests, snapshot.RetainedFrom.GetLatest())
+	return content, nil
+}
+
+// buildContent returns the outcome of s, whose episodes have no IDs yet.
+func (s *search) buildContent() *analysis.Content {
+	stage, outcome := s.stage, &s.analysis
 	content := &analysis.Content{
 		Current: stage.windows.current, Signs: stage.signs, Unexplained: outcome.Unexplained, Ended: outcome.Ended,
 		Notes: outcome.Notes, Omissions: outcome.Omissions, SharedNotes: stage.sharedNotes, Coverage: outcome.Coverage,
 		Bounds: outcome.Bounds,
-	}
-	if end < tick {
-		gap := "Most senders are late, so only the records before " + report.FormatClock(end) + " were searched."
-		content.Omissions, content.SharedNotes = append(content.Omissions, gap), append(content.SharedNotes, gap)
 	}
 	content.SetScope(stage.scope)
 	for _, plan := range outcome.Plans {
@@ -52,8 +64,25 @@ func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, pr
 			content.Unexplained = append(content.Unexplained, symptom)
 		}
 	}
-	content.TrackEpisodes(previous, snapshot.RetainedFrom.GetLatest())
-	return content, nil
+	return content
+}
+
+// retestEpisodes searches the service that shows each of the first few of missing. The evidence of a small fault varies
+// around the threshold of the fleet, which pays for a search of all services and so does not apply to a known one.
+func (r reader) retestEpisodes(ctx context.Context, missing []*analysis.Episode, endNanos int64) ([]*analysis.Content, error) {
+	const maxRetestCount = 8
+	defer endStep(ctx, "retest")
+	retests := make([]*analysis.Content, min(len(missing), maxRetestCount))
+	err := admission.ForEach(ctx, len(retests), len(retests), func(ctx context.Context, index int) error {
+		ctx, _ = WithStepTimer(ctx) // The retests are concurrent.
+		request := Request{Service: missing[index].Diagnosis.GetSymptom().Service}
+		found, err := r.searchCauses(ctx, request, followUp{tickNanos: endNanos})
+		if err == nil && found.stage != nil {
+			retests[index] = found.buildContent()
+		}
+		return err
+	})
+	return slices.DeleteFunc(retests, func(retest *analysis.Content) bool { return retest == nil }), err
 }
 
 // findDeliveredEnd returns tick or, while most senders of every signal of nearly all services of a large fleet are late, the

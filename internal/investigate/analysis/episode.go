@@ -18,6 +18,8 @@ const (
 	// A record keeps up to maxEndedCount episodes that have ended within maxEndedAge.
 	maxEndedCount = 64
 	maxEndedAge   = 26 * time.Hour
+	// An episode that minEstablishedCount ticks have found outlasts maxMissedCount ticks that neither find nor end it.
+	minEstablishedCount, maxMissedCount = 3, 6
 )
 
 // Episode is one fault, from its onset to its end.
@@ -29,10 +31,12 @@ type Episode struct {
 	HasEnded bool
 	// Diagnosis is that of the last tick at which the episode was ongoing. Its Links are the members.
 	Diagnosis *attribution.Diagnosis
-	// Findings is Content.Fleet or, after the end, the part of that tick's that Diagnosis refers to.
+	// Findings is Content.Fleet, or else the part that Diagnosis refers to of those of an earlier tick or of a retest.
 	Findings *Findings
 	// Levels measures the fault before and after its onset. It is nil if either level is unknown.
 	Levels *Levels
+	// FoundCount is the number of ticks that have found the episode, and MissedCount that of the ticks since the last.
+	FoundCount, MissedCount int
 }
 
 // Levels is the two values of a figure.
@@ -49,9 +53,24 @@ func (e *Episode) continues(earlier *Episode) bool {
 		e.HasMember(earlier.Diagnosis.GetSymptom().Service))
 }
 
-// TrackEpisodes gives IDs to c.Episodes, which are the ongoing ones, and appends the episodes of previous that have
-// ended after retainedFromNanos. previous can be nil.
-func (c *Content) TrackEpisodes(previous *Record, retainedFromNanos int64) {
+func (c *Content) hasContinuation(earlier *Episode) bool {
+	return slices.ContainsFunc(c.Episodes, func(episode *Episode) bool { return episode.continues(earlier) })
+}
+
+// ListMissingEpisodes returns the ongoing episodes of previous, which can be nil, that c has not found.
+func (c *Content) ListMissingEpisodes(previous *Record) []*Episode {
+	if previous == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(previous.Episodes), func(earlier *Episode) bool {
+		return earlier.HasEnded || c.hasContinuation(earlier)
+	})
+}
+
+// TrackEpisodes gives IDs to c.Episodes, which the search has found, and appends the episodes of previous that go on, or that
+// have ended after retainedFromNanos. previous can be nil. retests are searches of the services of the missing episodes,
+// which need less evidence than the fleet.
+func (c *Content) TrackEpisodes(previous *Record, retests []*Content, retainedFromNanos int64) {
 	var earlier []*Episode
 	if c.ObservedFromNanos = c.Current.Start; previous != nil {
 		earlier = previous.Episodes
@@ -59,16 +78,26 @@ func (c *Content) TrackEpisodes(previous *Record, retainedFromNanos int64) {
 			c.ObservedFromNanos = min(previous.ObservedFromNanos, c.Current.Start)
 		}
 	}
+	for _, retest := range retests {
+		for _, episode := range retest.Episodes {
+			if slices.ContainsFunc(c.ListMissingEpisodes(previous), episode.continues) && !c.hasContinuation(episode) {
+				c.Episodes = append(c.Episodes, trimFindings(episode))
+			}
+		}
+	}
 	c.assignIDs(earlier)
 	var ended []*Episode
-	for _, episode := range earlier {
-		if slices.ContainsFunc(c.Episodes, func(ongoing *Episode) bool { return ongoing.continues(episode) }) {
-			continue
-		} else if !episode.HasEnded {
-			episode = c.endEpisode(episode)
-		}
-		if episode != nil {
+	for _, episode := range slices.DeleteFunc(slices.Clone(earlier), c.hasContinuation) {
+		switch endNanos := findEnd(episode, append([]*Content{c}, retests...)); {
+		case episode.HasEnded:
 			ended = append(ended, episode)
+		case endNanos != 0:
+			ended = append(ended, endEpisode(episode, endNanos))
+		case episode.FoundCount >= minEstablishedCount && episode.MissedCount < maxMissedCount &&
+			episode.Times.End >= c.Current.Start:
+			missed := trimFindings(episode)
+			missed.Times.End, missed.MissedCount = c.Current.End, episode.MissedCount+1
+			c.Episodes = append(c.Episodes, missed)
 		}
 	}
 	slices.SortStableFunc(ended, func(left, right *Episode) int { return cmp.Compare(right.Times.End, left.Times.End) })
@@ -92,48 +121,53 @@ func (c *Content) assignIDs(earlier []*Episode) {
 				return episode.continues(other) && (!needsSameService || other.Diagnosis.Service == episode.Diagnosis.Service)
 			})
 			if episode.ID == "" && index >= 0 {
-				episode.ID = unassigned[index].ID
+				episode.ID, episode.FoundCount = unassigned[index].ID, unassigned[index].FoundCount
 				unassigned = slices.Delete(unassigned, index, index+1)
 			}
 		}
 	}
 	for rank, episode := range c.Episodes {
 		hash := xxh3.HashString(fmt.Sprint(episode.Diagnosis.Service, c.Current.End, rank))
-		episode.ID = cmp.Or(episode.ID, fmt.Sprintf("%016x", hash))
+		episode.ID, episode.FoundCount = cmp.Or(episode.ID, fmt.Sprintf("%016x", hash)), episode.FoundCount+1
 	}
 }
 
-// endEpisode returns an ended copy of an episode that c no longer has. It returns nil unless c has seen the end of its
-// symptom, because further records have otherwise refuted the episode.
-func (c *Content) endEpisode(episode *Episode) *Episode {
+// findEnd returns the time at which the first of searches has seen the symptom of episode end, or 0.
+func findEnd(episode *Episode, searches []*Content) int64 {
 	fault := episode.Diagnosis.GetSymptom()
-	index := slices.IndexFunc(c.Ended, func(symptom *detect.Symptom) bool {
-		return symptom.Service == fault.Service && symptom.Kind == fault.Kind &&
-			c.Fleet.Timeline.GetTimes(symptom.Cells).Overlaps(episode.Times)
-	})
-	if index < 0 {
-		return nil
+	for _, search := range searches {
+		for _, symptom := range search.Ended {
+			times := search.Fleet.Timeline.GetTimes(symptom.Cells)
+			if symptom.Service == fault.Service && symptom.Kind == fault.Kind && times.Overlaps(episode.Times) {
+				return min(times.End, episode.Times.End)
+			}
+		}
 	}
-	ended := copyEpisode(episode)
-	ended.HasEnded, ended.Times.End = true, min(c.Fleet.Timeline.GetTimes(c.Ended[index].Cells).End, episode.Times.End)
+	return 0
+}
+
+// endEpisode returns a deep copy of episode, which is part of a decoded record, with symptoms that end at endNanos.
+func endEpisode(episode *Episode, endNanos int64) *Episode {
+	data, _ := (&Content{Episodes: []*Episode{trimFindings(episode)}}).Encode() // It has been encoded before.
+	content, _ := codec.Decode(data)
+	ended := content.Episodes[0]
+	ended.HasEnded, ended.Times.End = true, endNanos
 	for _, link := range ended.Diagnosis.Links {
-		endCell := ended.Findings.Timeline.FindCell(link.Cells, ended.Times.End)
+		endCell := ended.Findings.Timeline.FindCell(link.Cells, endNanos)
 		link.IsOngoing, link.Cells.End = false, max(endCell, link.Cells.First+1)
 	}
 	return ended
 }
 
-// copyEpisode returns a deep copy of episode, with only the findings of the services that its report can name.
-func copyEpisode(episode *Episode) *Episode {
+// trimFindings returns a copy of episode with only the findings of the services that its report can name.
+func trimFindings(episode *Episode) *Episode {
 	isNamed := listNamedServices(episode.Diagnosis)
-	shallowCopy, findings := *episode, *episode.Findings
+	trimmed, findings := *episode, *episode.Findings
 	findings.Services = slices.DeleteFunc(slices.Clone(findings.Services), func(service *detect.Findings) bool {
 		return !isNamed[service.Service]
 	})
-	shallowCopy.Findings = &findings
-	data, _ := (&Content{Episodes: []*Episode{&shallowCopy}}).Encode() // It is part of a decoded record.
-	content, _ := codec.Decode(data)
-	return content.Episodes[0]
+	trimmed.Findings = &findings
+	return &trimmed
 }
 
 func listNamedServices(diagnosis *attribution.Diagnosis) map[string]bool {

@@ -3,8 +3,7 @@
 //
 // Invariants:
 //   - A decoded Record is immutable, and all requests of its tick share it.
-//   - The cells of a symptom index the Timeline of its own Findings, which is that of the Record unless its Episode
-//     has ended.
+//   - The cells of a symptom index the Timeline of its own Findings, which for an Episode need not be the fleet's.
 package analysis
 
 import (

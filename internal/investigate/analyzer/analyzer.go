@@ -122,13 +122,22 @@ func (a *Analyzer) runTick(ctx context.Context, tasks *sync.WaitGroup, tenant st
 	if !a.Store.WaitForTurn(ctx, tenant, tick) {
 		return
 	}
+	startTime := time.Now()
+	// While ingest needs the processors, the ticks take at most half of the time, and no evidence is prefetched.
+	defer func() {
+		if admission.GetLoad(ctx).WasBehind {
+			_ = admission.Sleep(ctx, time.Since(startTime)) // Run checks ctx.
+		}
+	}()
 	a.runTask(ctx, tenant, func(tickContext context.Context) error {
 		snapshot, err := a.Engine.ResolveSnapshot(tickContext, tenant, "")
 		if err != nil {
 			return err
 		}
 		return a.publishRecord(tickContext, snapshot, func(record, previous *analysis.Record) {
-			startExclusive(tasks, &a.prefetching, tenant, func() { a.prefetchEvidence(ctx, snapshot, record, previous) })
+			if !admission.GetLoad(ctx).IsBehind() {
+				startExclusive(tasks, &a.prefetching, tenant, func() { a.prefetchEvidence(ctx, snapshot, record, previous) })
+			}
 		})
 	})
 }

@@ -25,7 +25,9 @@ const (
 type Query struct {
 	Request query.Request
 	Rows    []query.Row
-	summary string
+	// IsOfWholeWindow marks a count that the rollups answer, and that a projection does not limit to a slice.
+	IsOfWholeWindow bool
+	summary         string
 }
 
 // GetService returns the first service that the filter of q selects, or "".

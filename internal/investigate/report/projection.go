@@ -34,12 +34,11 @@ func (p *CausePlan) projectWindows(symptom *detect.Symptom, windows callgraph.Wi
 	if affected = affected.Intersect(p.Windows.Current); affected.End-affected.Start < summary.BucketNanos {
 		affected = p.Windows.Current
 	}
-	minLength := 2 * symptom.IntervalNanos
-	windows.Current = p.Projection.moveWindow(windows.Current, affected, minLength)
+	windows.Current = p.moveWindow(windows.Current, affected, symptom)
 	beforeOnset := p.scope.GetBaselineTimes(symptom)
 	beforeOnset.End = min(beforeOnset.End, p.Windows.Baseline.End)
 	if limits := cmp.Or(p.Projection.Baseline, beforeOnset); !limits.IsEmpty() {
-		windows.Baseline = p.Projection.moveWindow(windows.Baseline, limits, minLength)
+		windows.Baseline = p.moveWindow(windows.Baseline, limits, symptom)
 	}
 	return windows
 }
@@ -52,15 +51,19 @@ func (p *CausePlan) endAtTick(times model.TimeRange) model.TimeRange {
 	return times
 }
 
-// moveWindow returns window if it is inside limits, and otherwise a slice of limits that is at most about as long, and at
-// least minLength. It prefers settled times. Without such a slice it returns limits.
-func (p *Projection) moveWindow(window, limits model.TimeRange, minLength int64) model.TimeRange {
-	const wholeWindowFactor = 8
+// moveWindow returns window if it is inside limits, and otherwise a slice of limits that is at most about as long, or the
+// shortest if symptom has many records. It prefers settled times. Without a slice that has two points of a metric, it
+// returns limits.
+func (p *CausePlan) moveWindow(window, limits model.TimeRange, symptom *detect.Symptom) model.TimeRange {
+	const wholeWindowFactor, minDenseRate = 8, baselineRecordCount / 60
+	minLength := 2 * symptom.IntervalNanos
 	maxLength := max(window.End-window.Start, minuteNanos, 2*minLength)
-	if p.ReadsWholeWindows {
+	if p.Projection.ReadsWholeWindows {
 		return model.TimeRange{Start: limits.Start, End: min(limits.End, limits.Start+wholeWindowFactor*maxLength)}
+	} else if p.scope.SumRates(symptom.Signal, symptom.Service) >= minDenseRate {
+		maxLength = max(MinSliceNanos, 2*minLength)
 	}
-	settled := model.TimeRange{Start: limits.Start, End: min(limits.End, p.TickNanos-summary.BucketNanos)}
+	settled := model.TimeRange{Start: limits.Start, End: min(limits.End, p.Projection.TickNanos-summary.BucketNanos)}
 	for _, times := range [...]model.TimeRange{settled, limits} {
 		if !window.IsEmpty() && window.Intersect(times) == window {
 			return window

@@ -71,7 +71,7 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 		times, rate := plan.times, p.scope.SumRates(signal, service)
 		isInRollups := signal == model.Traces && symptom.Filter == nil && !p.hasSamplingWeights()
 		if p.Projection != nil && p.Projection.ExtrapolatesCounts && !isInRollups {
-			return p.Projection.moveWindow(model.TimeRange{}, times, 2*symptom.IntervalNanos)
+			return p.moveWindow(model.TimeRange{}, times, symptom)
 		}
 		if rate*time.Duration(times.End-times.Start).Seconds() > maxCountedRecords {
 			times.Start = min(-model.FloorTime(-times.Start, minuteNanos), max(times.Start, times.End-minuteNanos))
@@ -108,6 +108,9 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 	plan.records = p.addQuery(subject, limitTimes(model.Traces), query.Request{
 		Signal: model.Traces, Filter: FilterRequests(p.scope, service), GroupBy: fields, Aggregates: aggregates,
 	})
+	if plan.records != nil {
+		plan.records.IsOfWholeWindow = !p.hasSamplingWeights()
+	}
 	return plan
 }
 
