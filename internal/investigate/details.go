@@ -15,17 +15,13 @@ import (
 )
 
 // selectDetailedServices returns the services whose details are read on the finer timeline. In a small scope,
-// those are all but the ones whose entries of the symptom index can stand for their details.
+// those are all.
 func (a *detectionStage) selectDetailedServices() []string {
 	isRequested := func(name string) bool {
 		return name == a.scope.Root || slices.Contains(a.namedServices, name) || a.followUp.changes[name] != nil
 	}
 	if len(a.scope.Services) <= smallScopeSize {
-		return slices.DeleteFunc(a.scope.ListServices(), func(name string) bool {
-			service := a.scope.EditFindings(name)
-			service.HasDetails = service.IsUneventful && !isRequested(name)
-			return service.HasDetails
-		})
+		return a.scope.ListServices()
 	}
 	getScore := func(name string) float64 {
 		if isRequested(name) {

@@ -123,7 +123,7 @@ func TestAFewSpansDoNotReplaceTheMetricsOfRequests(t *testing.T) {
 }
 
 func TestALargeFleetFindsALossAgainstAShortBaseline(t *testing.T) {
-	for _, otherServiceCount := range []int{smallScopeSize + 16, indexedServiceCount} {
+	for _, otherServiceCount := range []int{smallScopeSize + 16, largeTenantSize} {
 		for lostShare, expected := range map[float64]string{0: "", 0.55: paymentsLoss} {
 			t.Run(fmt.Sprint(otherServiceCount, " ", lostShare), func(t *testing.T) {
 				t.Parallel()
@@ -149,7 +149,7 @@ func TestALongWindowDoesNotDiluteAnOutage(t *testing.T) {
 		expected                             string
 	}{
 		{12, 0.9, 0.04, 0, paymentsLoss}, {12, 0, 0.25, 0, paymentsCause}, {12, 0, 0.04, 0, ""},
-		{2.6, 0.9, 0.04, indexedServiceCount, paymentsLoss},
+		{2.6, 0.9, 0.04, largeTenantSize, paymentsLoss},
 	} {
 		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
 			t.Parallel()

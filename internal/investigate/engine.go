@@ -44,7 +44,6 @@ type Engine struct {
 	findings         *cache.Cache[findingsKey, []findingsEntry]
 	callGraphs       *cache.Cache[xxh3.Uint128, []*detect.Findings]
 	largeTenants     *cache.Cache[tenantSizeKey, model.EpochNumber]
-	indexDemand      indexDemand
 	examinedServices *prometheus.CounterVec
 	searchReasons    *prometheus.CounterVec
 	searchedSuspects prometheus.Counter
@@ -68,7 +67,7 @@ type EngineOptions struct {
 	Transport       *rpc.Transport
 	ResolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
 	CacheBytes      int64                 // For samples and query results. Default 128 MiB.
-	FindingsBytes   int64                 // For the symptom index and other findings. Default 128 MiB.
+	FindingsBytes   int64                 // For the findings of services. Default 128 MiB.
 	Registerer      prometheus.Registerer // Optional.
 }
 

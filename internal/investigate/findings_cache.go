@@ -32,8 +32,7 @@ type findingsKey struct {
 // findingsEntry is the findings of one service. It is immutable.
 type findingsEntry struct {
 	service  string
-	findings []byte      // The result of detect.Findings.Encode.
-	index    *indexEntry // Set in the symptom index.
+	findings []byte // The result of detect.Findings.Encode.
 	totals   totals.Vector
 	// lacksBaseline is set by the regressionExamination.
 	lacksBaseline bool
@@ -122,7 +121,7 @@ func (x examination) computeEntries(
 		}
 		value := &values[indexes[key]]
 		value.Value = append(value.Value, entry)
-		value.SizeBytes += int64(2*int(unsafe.Sizeof(entry)) + len(entry.service) + cap(entry.findings) + entry.index.getSizeBytes() +
+		value.SizeBytes += int64(2*int(unsafe.Sizeof(entry)) + len(entry.service) + cap(entry.findings) +
 			entry.totals.GetSizeBytes())
 	}
 	return values, nil

@@ -101,7 +101,7 @@ func TestKnownBugDeclinesAreMissed(t *testing.T) {
 	const expected = "authorizer attribute map[issuer:bank-1]"
 	data := newDeclines(4)
 	checkCauses(t, data.analyze(t, Request{}), expected)
-	data.addHealthyServices(indexedServiceCount, -120)
+	data.addHealthyServices(largeTenantSize, -120)
 	knownbugtest.ExpectFailure(t, "investigation_span_declines_in_large_tenant", compareCauses(data.analyze(t, Request{}), expected))
 	knownbugtest.ExpectFailure(t, "investigation_declines_of_small_segment", compareCauses(newDeclines(25).analyze(t, Request{}), expected))
 }

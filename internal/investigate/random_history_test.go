@@ -29,7 +29,7 @@ func newRandomHistory(seed uint64) *testTelemetry {
 			data.addRequest(seconds, drawHop("gateway"), ledger)
 		}
 	}
-	data.addHealthyServices([]int{0, smallScopeSize, indexedServiceCount}[seed%3], -600)
+	data.addHealthyServices([]int{0, smallScopeSize, largeTenantSize}[seed%3], -600)
 	return data
 }
 

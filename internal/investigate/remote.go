@@ -51,8 +51,6 @@ type servicesTask struct {
 	HasOperations bool `cbor:"24,keyasint,omitempty"`
 	// OmitsDetails makes the screenStep read only summary.Health.
 	OmitsDetails bool `cbor:"25,keyasint,omitempty"`
-	// IndexLayouts, the result of selectIndexLayouts, lets the screenStep use the symptom index.
-	IndexLayouts []cellLayout `cbor:"26,keyasint,omitempty"`
 	// IsOngoing is the bounds.Options.IsOngoing of the boundsStep.
 	IsOngoing bool `cbor:"27,keyasint,omitempty"`
 	// isReadOnce keeps the cells from displacing others in the cache of the rollups.

@@ -11,22 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-var (
-	screenStep        = findingsStep{remoteStep[[]byte]{"investigate.screen.4", reader.screenServices}}
-	screenExamination = examination{"screen", reader.examineCoarsely}
-)
-
-// screenServices tests the services of task on its coarse timeline, except those that the symptom index dismisses.
-func (r reader) screenServices(ctx context.Context, task servicesTask) (dismissed [][]byte, err error) {
-	if len(task.IndexLayouts) > 0 {
-		if dismissed, task.Services, err = r.dismissServices(ctx, task); err != nil || len(task.Services) == 0 {
-			return dismissed, err
-		}
-		task.Partitions = nil
-	}
-	findings, err := screenExamination.loadFindings(r, ctx, task)
-	return append(dismissed, findings...), err
-}
+var screenStep = findingsStep{remoteStep[[]byte]{"investigate.screen.5", examination{"screen", reader.examineCoarsely}.loadFindings}}
 
 // examineCoarsely includes the operations, templates and instances, because the totals can dilute the degradation of one.
 func (r reader) examineCoarsely(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
@@ -34,10 +19,10 @@ func (r reader) examineCoarsely(ctx context.Context, task servicesTask) ([]findi
 	if task.OmitsDetails {
 		tables = summary.Health
 	}
+	isRecent := task.Layout.IsOpen && task.Layout.getBounds().End > r.snapshot.Epoch.SealedAt-minute
+	task.isReadOnce = len(task.Partitions) > 0 && !isRecent // The next tick reads the recent cells again.
 	return mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) findingsEntry {
-		findings := r.screenService(timeline, task, rollups)
-		findings.IsUneventful = false // Either the scope is small, or the index has not dismissed the service.
-		return findingsEntry{service: rollups.Service, findings: findings.Encode()}
+		return findingsEntry{service: rollups.Service, findings: r.screenService(timeline, task, rollups).Encode()}
 	})
 }
 
@@ -59,15 +44,8 @@ func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*dete
 		}
 	}
 	task := servicesTask{Services: services, Layout: a.layout, OmitsDetails: !a.isLarge && !a.layout.IsOpen && services != nil}
-	if a.isLarge && a.layout.HiddenSignals == (signalSet{}) {
-		task.IndexLayouts = selectIndexLayouts(a.layout, a.snapshot.Epoch.SealedAt, a.windows.retainedFrom)
-	}
 	findings, err := screenStep.runOnOwners(ctx, a.reader, task)
-	bounds := a.layout.getBounds()
-	return slices.DeleteFunc(findings, func(service *detect.Findings) bool {
-		service.Extent = service.Extent.Intersect(bounds) // The timelines of the index are longer.
-		return service.Extent.IsEmpty()
-	}), err
+	return slices.DeleteFunc(findings, func(service *detect.Findings) bool { return service.Extent.IsEmpty() }), err
 }
 
 // scoreServices sets the Score of each service from its screen, and returns the earliest end of the baseline of a

@@ -49,7 +49,7 @@ type screenStage struct {
 
 	// absentCallees are the names of callees without a record on the timeline, whose sources can have stalled.
 	absentCallees []string
-	// isLarge means that the screen uses the symptom index.
+	// isLarge means that the scope has too many services for the details of all, so the screen reads all tables.
 	isLarge bool
 	expiry  expiry
 }

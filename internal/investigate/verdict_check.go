@@ -146,7 +146,7 @@ func (a *coverageStage) planFollowUp(results []*bounds.Result) (_ followUp, isUs
 		for _, change := range result.Changes {
 			next.changes[result.Service] = result.Changes
 			service := a.scope.Services[result.Service]
-			isUseful = isUseful || change.Kind == detect.Failures || !service.HasDetails || service.IsUneventful
+			isUseful = isUseful || change.Kind == detect.Failures || !service.HasDetails
 		}
 	}
 	return next, isUseful || next.readsHistory

@@ -58,7 +58,7 @@ func drawBoundsCase(seed uint64, form string) boundsCase {
 	random := newSeededTelemetry(seed)
 	c := boundsCase{
 		seed: seed, length: []float64{300, 120, 300, 1800, 4 * 3600}[seed%5], end: -10 * math.Round(8640*random.Float64()),
-		otherServiceCount: []int{0, smallScopeSize + 8, indexedServiceCount}[seed%3], hasEarlierEpisodes: random.IntN(2) == 0,
+		otherServiceCount: []int{0, smallScopeSize + 8, largeTenantSize}[seed%3], hasEarlierEpisodes: random.IntN(2) == 0,
 		form: form, intervalSeconds: []float64{10, 30, 60}[random.IntN(3)],
 	}
 	if c.otherServiceCount == 0 {

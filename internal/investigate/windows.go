@@ -250,3 +250,16 @@ func (p precision) layOutLookback(current model.TimeRange) (grids summary.Grids)
 	slices.Reverse(grids)
 	return grids
 }
+
+// roundPastEnd rounds endNanos up to a minute or half of one, if the records until then have usually arrived.
+func roundPastEnd(endNanos, sealedAt int64) int64 {
+	const usualDelayNanos = 4 * exportDelayNanos
+	for _, stepNanos := range [...]int64{minute, minute / 2} {
+		if roundedEnd := ceilTime(endNanos, stepNanos); roundedEnd <= sealedAt-usualDelayNanos {
+			return roundedEnd
+		}
+	}
+	return endNanos
+}
+
+func ceilTime(timeNanos, stepNanos int64) int64 { return -model.FloorTime(-timeNanos, stepNanos) }

@@ -14,8 +14,8 @@ const (
 	batchIndexCachePercent = 1
 )
 
-// symptomIndexPercent limits the findings of investigations, within rollupPercent.
-const symptomIndexPercent = 1
+// findingsPercent limits the findings of investigations, within rollupPercent.
+const findingsPercent = 1
 
 // analysisCachePercent limits the decoded analysis records, within rollupPercent.
 const analysisCachePercent = 1

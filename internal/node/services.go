@@ -151,7 +151,7 @@ func (n *node) createServices() error {
 	n.rollups = rollup.NewStore(rollup.Options{
 		Directory: n.directory.getPath(rollupsDirectoryName), Transport: n.transport, Catalog: n.control,
 		Queries: n.queries, Logs: n.shards, Parts: n.store, Bucket: derivedBucket, Logger: logger, Registerer: n.registry,
-		MemoryBytes:  n.getMemoryShare(rollupPercent - symptomIndexPercent - analysisCachePercent),
+		MemoryBytes:  n.getMemoryShare(rollupPercent - findingsPercent - analysisCachePercent),
 		GetDiskBytes: func() int64 { return n.store.GetDiskUsage().CapacityBytes / rollupDiskDivisor },
 	})
 	reports := &resultstore.Writer{
@@ -164,7 +164,7 @@ func (n *node) createServices() error {
 			Queries: n.queries, GetCoverage: n.coverage.GetOwnCoverage, ListStalledTraces: n.coverage.ListStalledTraces,
 			Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
 			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
-			FindingsBytes: n.getMemoryShare(symptomIndexPercent), LoadRecord: n.analyses.Load,
+			FindingsBytes: n.getMemoryShare(findingsPercent), LoadRecord: n.analyses.Load,
 		}),
 	})
 	n.createAnalyzer()
@@ -273,7 +273,6 @@ func (n *node) runServices(ctx context.Context) {
 	tasks.Go(func() { n.monitorObjectStore(ctx) })
 	tasks.Go(func() { n.rollups.Run(ctx) })
 	tasks.Go(func() { n.coverage.RunPrefetch(ctx) })
-	tasks.Go(func() { n.investigations.RunIndexRefresh(ctx) })
 	tasks.Go(func() { n.ruler.Run(ctx, n.incidents.AnnotateAlerts) })
 	tasks.Go(func() { n.incidents.Run(ctx) })
 	// The catalog knows only the node ID, so an old copy of this directory would remove the running node's newer files.

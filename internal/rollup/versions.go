@@ -88,11 +88,3 @@ func (r *Reader) ListActivePartitions(epochCount model.EpochNumber) (partitions 
 	}
 	return partitions, ownedCount
 }
-
-// HasStoredCells reports whether this node's replicas have all cells of request, so that it reads no row.
-func (r *Reader) HasStoredCells(snapshot catalog.Snapshot, request Request) bool {
-	read := pieceRead{Reader: r, snapshot: snapshot, ranges: request.listRanges()}
-	return !slices.ContainsFunc(request.listScopes(snapshot.Tenant), func(selectedScope scope) bool {
-		return slices.ContainsFunc(read.planScope(selectedScope, nil), cellPlan.hasMissingCells)
-	})
-}

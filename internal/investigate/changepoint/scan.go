@@ -1,7 +1,6 @@
 package changepoint
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -68,38 +67,7 @@ func (t *Timeline) Scan(series Series, test Test) Shift {
 	}
 	s := t.acquireScanner(series, test)
 	defer s.release()
-	shift := s.scanSeries()
-	if t.HasSupersetBaseline && (!shift.IsSignificant() || !shift.IsOngoing) {
-		return cmp.Or(s.scanFromBestBaseline(), shift)
-	}
-	return shift
-}
-
-// scanFromBestBaseline returns a significant shift if the series is worse than in the healthiest part of its baseline, and
-// otherwise none. Cells dilute a healthy time that fills only half of them, so a shift of one margin needs no evidence
-// beyond its noise.
-func (s *scanner) scanFromBestBaseline() Shift {
-	// minBestZ pays for the search of that part, and evidence for that of the series among hundreds.
-	const minZ, minBestZ, evidence = 3, 4, 3 * MinEvidence
-	baseline := Interval{End: s.CurrentStart}
-	total := s.original.Sum(baseline)
-	best := findMaxExcess(s.original, s.test.invert(), baseline,
-		total.GetLevel()-float64(s.test.getSign()*driftShare*s.test.getMargin(total.GetLevel())))
-	during := s.original.Sum(best)
-	if rest := total.subtract(during); best.IsEmpty() || s.test.ComputeEffect(during.GetLevel(), rest.GetLevel()) < minEffect ||
-		!s.test.hasZ(during, rest, minBestZ) {
-		return Shift{}
-	}
-	s.original = slices.Clone(s.original)
-	clear(s.original[:best.First])
-	clear(s.original[best.End:s.CurrentStart])
-	s.setSeries(s.original)
-	shift := s.scanSeries()
-	if shift.Effect < 1 || shift.Z < minZ {
-		return Shift{}
-	}
-	shift.SetEvidence(evidence)
-	return shift
+	return s.scanSeries()
 }
 
 func (s *scanner) scanSeries() Shift {

@@ -18,9 +18,6 @@ type Timeline struct {
 	// IsOpen means that the request named no baseline. All cells then ascend, a shift that is still going on can start
 	// at any of them, and each shift is compared with the cells just before it.
 	IsOpen bool
-	// HasSupersetBaseline means that any part of the baseline can be the one that a request names. A shift then only
-	// tells that such a request can find one.
-	HasSupersetBaseline bool
 }
 
 // Interval is the cells [First, End) of a Timeline.

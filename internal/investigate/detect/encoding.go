@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"reflect"
-	"slices"
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -30,7 +29,7 @@ func (f *Findings) MarshalBinary() ([]byte, error) { return f.Encode(), nil }
 func (f *Findings) Encode() []byte {
 	const fixedBytes, peerBytes = 96, 32
 	data := make([]byte, 0, fixedBytes+len(f.Service)+peerBytes*len(f.Peers))
-	data = wire.AppendBytes(append(data, wire.EncodeFlags(f.IsUneventful, f.HasCalls, f.IsConsumer)), f.Service)
+	data = wire.AppendBytes(append(data, wire.EncodeFlags(f.HasCalls, f.IsConsumer)), f.Service)
 	data = binary.AppendUvarint(data, uint64(len(f.Peers)))
 	for _, peer := range f.Peers {
 		flags := uint64(peer.Field) << 1
@@ -51,18 +50,11 @@ func (f *Findings) Encode() []byte {
 	}
 	others.Service, others.Peers, others.Extent = "", nil, model.TimeRange{}
 	others.BaselineRecords, others.CurrentRecords = RecordCounts{}, RecordCounts{}
-	others.HasCalls, others.IsConsumer, others.IsUneventful = false, false, false
+	others.HasCalls, others.IsConsumer = false, false
 	if reflect.ValueOf(others).Elem().IsZero() {
 		return data
 	}
 	return append(data, wire.Marshal((*keyedFindings)(others))...)
-}
-
-// ClearUneventful returns a copy of data, a result of Encode, in which IsUneventful is false.
-func ClearUneventful(data []byte) []byte {
-	data = slices.Clone(data)
-	data[0] &^= wire.EncodeFlags(true)
-	return data
 }
 
 // UnmarshalBinary reverses MarshalBinary.
@@ -73,7 +65,7 @@ func (f *Findings) UnmarshalBinary(data []byte) error {
 		return text[len(text)-len(reader.Remaining())-length:][:length]
 	}
 	*f = Findings{}
-	reader.ReadFlags(&f.IsUneventful, &f.HasCalls, &f.IsConsumer)
+	reader.ReadFlags(&f.HasCalls, &f.IsConsumer)
 	f.Service = readString()
 	if peerCount := reader.ReadCount(); peerCount > 0 {
 		f.Peers = make([]summary.Peer, peerCount)

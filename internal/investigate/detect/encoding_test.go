@@ -26,18 +26,6 @@ func TestEachFieldOfFindingsSurvivesItsEncoding(t *testing.T) {
 	}
 }
 
-func TestClearUneventfulChangesOnlyThatFlagOfACopy(t *testing.T) {
-	findings := Findings{Service: "cart", IsUneventful: true, HasCalls: true, IsConsumer: true, MinScore: 0.1}
-	data := findings.Encode()
-	actual := ClearUneventful(data)
-	if string(data) != string(findings.Encode()) {
-		t.Errorf("ClearUneventful has changed its argument to data=%x", data)
-	}
-	if findings.IsUneventful = false; string(actual) != string(findings.Encode()) {
-		t.Errorf("ClearUneventful(%x) = %x, expected %x", data, actual, findings.Encode())
-	}
-}
-
 func TestHasScreeningSignsCoversEachOptionalFieldOfTheScreen(t *testing.T) {
 	random := rand.New(rand.NewSource(1))
 	for field := range reflect.TypeFor[Findings]().Fields() {
@@ -48,7 +36,7 @@ func TestHasScreeningSignsCoversEachOptionalFieldOfTheScreen(t *testing.T) {
 		healthy := Findings{
 			Service: f.Service, Peers: f.Peers, BaselineRecords: f.BaselineRecords, CurrentRecords: f.CurrentRecords,
 			Rates: f.Rates, CurrentSpanRate: f.CurrentSpanRate, Extent: f.Extent,
-			HasCalls: f.HasCalls, IsConsumer: f.IsConsumer, IsUneventful: f.IsUneventful,
+			HasCalls: f.HasCalls, IsConsumer: f.IsConsumer,
 		}
 		if expected := string(f.Encode()) != string(healthy.Encode()); f.HasScreeningSigns() != expected {
 			t.Errorf("field=%s: HasScreeningSigns() = %t, expected %t", field.Name, !expected, expected)

@@ -23,8 +23,6 @@ type Findings struct {
 	Symptoms []Symptom `cbor:"3,keyasint,omitempty"`
 	// MinScore is the score of the signs other than Symptoms. ReduceToScreening sets it.
 	MinScore float64 `cbor:"37,keyasint,omitempty"`
-	// IsUneventful means that ReduceToScreening has removed nothing, and that no series has even a weak shift.
-	IsUneventful bool `cbor:"-"`
 	// Observations have the Kind Traffic.
 	Observations    []Symptom      `cbor:"4,keyasint,omitempty"`
 	Peers           []summary.Peer `cbor:"5,keyasint,omitempty"`

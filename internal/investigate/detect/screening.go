@@ -24,9 +24,6 @@ func (f *Findings) ReduceToScreening() *Findings {
 	if !f.MissingSpans.IsEmpty() {
 		screening.MinScore = 1
 	}
-	eventCount := len(f.Symptoms) + len(f.Observations) + len(f.Rollouts) + len(f.Escalations) + len(f.SuspectPeers)
-	screening.IsUneventful = eventCount == 0 && max(f.Score, screening.MinScore) < MinSuspectScore &&
-		!f.HasDeclineLogs && !f.HasUnnamedCalls && !f.IsShared && !f.IsFolded && !f.HasInternalRequests
 	return screening
 }
 
@@ -50,24 +47,6 @@ func (f *Findings) ComputeScore(timeline *changepoint.Timeline, minEvidence floa
 		}
 	}
 	return score
-}
-
-// FindSuspectEnd returns the end of the last change in a result of ReduceToScreening, however weak or usual, or zero.
-func (f *Findings) FindSuspectEnd(timeline *changepoint.Timeline) (endNanos int64) {
-	if f.MinScore >= MinSuspectScore {
-		return math.MaxInt64
-	}
-	for index := range f.Symptoms {
-		switch symptom := &f.Symptoms[index]; {
-		case symptom.CanBeTimeOfDay(timeline):
-		case symptom.IsSilence() && symptom.Evidence < ClearEvidence-maxMissingEvidence: // Rarely used services pause.
-		case symptom.IsOngoing:
-			return math.MaxInt64
-		default:
-			endNanos = max(endNanos, timeline.GetTimes(symptom.Cells).End)
-		}
-	}
-	return endNanos
 }
 
 // CanBeTimeOfDay reports whether s is lost throughput for which timeline shows no recent onset.

@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/devcluster/devclustertest"
-	"github.com/epochstore/epochstore/internal/waittest"
 )
 
 // formatRequestSpans returns the OTLP JSON of a resource with a server span at each interval of window.
@@ -27,7 +25,7 @@ func formatRequestSpans(service string, window client.Window, interval time.Dura
 		service, strings.Join(spans, ","))
 }
 
-func TestResultsDoNotDependOnTheSymptomIndex(t *testing.T) {
+func TestResultsDoNotDependOnCachedFindings(t *testing.T) {
 	t.Parallel()
 	const serviceCount, failingService, statusError = 400, "service-007", 2
 	cluster, connection := devclustertest.Start(t, devcluster.Options{NodeCount: 3, ShardCount: 3}, "")
@@ -56,14 +54,6 @@ func TestResultsDoNotDependOnTheSymptomIndex(t *testing.T) {
 		resources = append(resources, formatRequestSpans(fmt.Sprintf("service-%03d", index), history, 10*time.Second, 0))
 	}
 	snapshots := []string{sendAndPin(resources...)}
-	for _, node := range cluster.Nodes {
-		waittest.WaitUntil(t, 2*time.Minute, "the index is computed before any request", func() bool {
-			response := call(http.MethodGet, node.URL+"/metrics", "")
-			defer response.Body.Close()
-			metrics, err := io.ReadAll(response.Body)
-			return err == nil && bytes.Contains(metrics, []byte(`epochstore_investigation_examined_services_total{step="index"}`))
-		})
-	}
 	expectedBodies := map[string][]byte{}
 	verifyResults := func(node *devcluster.Process) {
 		nodeConnection, err := client.New(client.Options{URLs: []string{node.URL}})
