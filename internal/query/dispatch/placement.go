@@ -105,7 +105,7 @@ func (c candidate) computeScore(key uint64, isPreferred bool) uint64 {
 }
 
 // chooseNode returns the best candidate that can read u: a node with a copy, or any node for an object.
-// A shard's leader is preferred, because it alone has the log range decoded.
+// A shard's leader is preferred, because it alone has the log range decoded. The followers with payloads are next.
 func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosenPeer model.Peer, exists bool) {
 	state := p.catalog.State()
 	var bestScore uint64
@@ -116,11 +116,18 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosenPeer mode
 	}
 	if u.Part == 0 {
 		replicas := state.GetShard(u.Log.Shard)
+		preferred := []model.NodeID{replicas.Leader}
+		if !slices.ContainsFunc(candidates, func(node candidate) bool {
+			return node.ID == replicas.Leader && node.penalty <= avoidance.Slow
+		}) {
+			holders := state.RankHolders(replicas, replicas.Leader)
+			preferred = append(preferred, holders[:min(len(holders), replicas.GetQuorumSize()-1)]...)
+		}
 		for _, node := range candidates {
 			isReplica := slices.Contains(replicas.Voters, node.ID) || replicas.Leader == node.ID ||
 				(len(replicas.Voters) == 0 && slices.Contains(replicas.DesiredNodes, node.ID))
 			if isReplica || replicas.FlushedIndex >= u.Log.Through {
-				consider(node, uint64(u.Log.Shard), node.ID == replicas.Leader)
+				consider(node, uint64(u.Log.Shard), slices.Contains(preferred, node.ID))
 			}
 		}
 		return chosenPeer, exists
