@@ -51,8 +51,11 @@ func (p *pipe) appendPacket(data []byte) {
 
 // takeArrivedBytes moves bytes into buffer. It stops before the end of the stream.
 func (p *pipe) takeArrivedBytes(buffer []byte) (byteCount int) {
-	for byteCount < len(buffer) && len(p.packets) > 0 && len(p.packets[0].data) > 0 && hasPassed(p.packets[0].arrivalTime) {
+	for byteCount < len(buffer) && len(p.packets) > 0 {
 		first := &p.packets[0]
+		if len(first.data) == 0 || !hasPassed(first.arrivalTime) {
+			break
+		}
 		copiedBytes := copy(buffer[byteCount:], first.data)
 		if first.data, byteCount = first.data[copiedBytes:], byteCount+copiedBytes; len(first.data) == 0 {
 			*first, p.packets = packet{}, p.packets[1:]

@@ -42,8 +42,8 @@ func ReserveAddress(t testing.TB) string {
 	return "127.0.0.1:" + strconv.Itoa(address.(*unix.SockaddrInet4).Port)
 }
 
-// ChooseHost returns a random loopback IP for the servers of one test. A client that outlives its test then cannot reach
-// a later server on the same port. Only Linux has all of 127.0.0.0/8 without configuration, so elsewhere it is 127.0.0.1.
+// ChooseHost returns a random loopback IP for the servers of one test. A client that outlives its test then cannot
+// reach a later server on the same port. Only Linux has all of 127.0.0.0/8, so elsewhere the result is 127.0.0.1.
 func ChooseHost() string {
 	if runtime.GOOS != "linux" {
 		return "127.0.0.1"

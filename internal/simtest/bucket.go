@@ -28,7 +28,9 @@ type Bucket struct {
 // StartBucket returns a running Bucket. It must be called inside Run.
 func StartBucket(t *testing.T, faults objsim.Faults) *Bucket {
 	t.Helper()
-	b := &Bucket{URL: "http://" + bucketAddress.String(), Directory: t.TempDir(), t: t, network: memnet.New(networkLatency)}
+	b := &Bucket{
+		URL: "http://" + bucketAddress.String(), Directory: t.TempDir(), t: t, network: memnet.New(networkLatency),
+	}
 	b.clientHost = b.network.StartHost(clientIP)
 	var err error
 	b.Server, err = objsim.NewServer(b.Directory, faults)

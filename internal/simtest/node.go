@@ -82,6 +82,8 @@ func (n *Node) GetDataDirectory() string { return filepath.Join(n.directory, dat
 // SetSyncDelay sets the duration of each sync of the write-ahead log. Default: 1 ms.
 func (n *Node) SetSyncDelay(delay time.Duration) { n.syncDelayNanos.Store(int64(delay)) }
 
+func (n *Node) getSyncDelay() time.Duration { return time.Duration(n.syncDelayNanos.Load()) }
+
 // IsRunning reports whether the node has been started and has not ended.
 func (n *Node) IsRunning() bool { return n.process != nil && !n.process.hasEnded.Load() }
 
@@ -101,7 +103,7 @@ func (n *Node) Start() {
 		Listen: p.host.Listen, Dial: p.host.Dial, SharesProcess: true,
 		StampDirectory: filepath.Join(n.directory, stampDirectoryName),
 		OpenLogDirectory: func(path string) (wal.FileSystem, error) {
-			directory, err := waltest.OpenDirectory(path, func() time.Duration { return time.Duration(n.syncDelayNanos.Load()) })
+			directory, err := waltest.OpenDirectory(path, n.getSyncDelay)
 			p.logDirectory.Store(directory)
 			return directory, err
 		},
@@ -146,7 +148,8 @@ func (n *Node) CutPower() (lostSectorCount int) {
 		n.copyDirectory()
 		if directory := n.process.logDirectory.Load(); directory != nil {
 			var err error
-			lostSectorCount, err = directory.ApplyPowerLoss(filepath.Join(n.GetDataDirectory(), "raft"), n.cluster.random)
+			copyPath := filepath.Join(n.GetDataDirectory(), "raft")
+			lostSectorCount, err = directory.ApplyPowerLoss(copyPath, n.cluster.random)
 			requireSuccess(n.cluster.t, err)
 		}
 		n.process.host.PowerOff()

@@ -31,6 +31,7 @@ object_store_sim: {latency: 10ms, tail_latency: 200ms, visibility_delay: 1s, err
 type injector struct {
 	*simtest.Cluster
 
+	t      *testing.T
 	random *rand.Rand
 	nodes  []*simtest.Node // All, in random order. The first is the main target.
 }
@@ -59,7 +60,7 @@ func (i injector) cutPower(nodes ...*simtest.Node) {
 	}
 	time.Sleep(time.Second + time.Duration(i.random.Int64N(int64(time.Second))))
 	for _, member := range nodes {
-		member.CutPower()
+		i.t.Logf("%s has lost sector_count=%d", member.Name, member.CutPower())
 		member.SetSyncDelay(time.Millisecond)
 	}
 	i.holdAndStart(nodes...)
@@ -179,7 +180,9 @@ func runSeed(t *testing.T, options simtest.Options, seed uint64) {
 		}
 		nodes := slices.Clone(cluster.Nodes)
 		random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-		load.runFault(faults[index].name+" "+nodes[0].Name, func() { faults[index].inject(injector{cluster, random, nodes}) })
+		load.runFault(faults[index].name+" "+nodes[0].Name, func() {
+			faults[index].inject(injector{cluster, t, random, nodes})
+		})
 	}
 	if report := load.checkHistory(); report.RepeatedReadCount == 0 || report.RepeatCount == 0 {
 		t.Errorf("the load has repeated no read or no batch: %s", report)
