@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -55,6 +56,16 @@ func (r reader) loadRecord(ctx context.Context) (*analysis.Record, error) {
 
 // projectRequest returns the result of a valid request, or the reason for which that needs a search.
 func (r reader) projectRequest(ctx context.Context, request Request) (*report.Result, searchReason, error) {
+	p, reason, err := r.planProjection(ctx, request)
+	if p == nil {
+		return nil, reason, err
+	}
+	defer endStep(ctx, "project")
+	return p.measureEpisodes(ctx)
+}
+
+// planProjection returns the projection of request, or else the reason for which the snapshot has none.
+func (r reader) planProjection(ctx context.Context, request Request) (*projection, searchReason, error) {
 	if !request.Symptom.IsZero() {
 		return nil, reasonNamedSymptom, nil
 	}
@@ -63,11 +74,15 @@ func (r reader) projectRequest(ctx context.Context, request Request) (*report.Re
 		return nil, reasonNoRecord, err
 	}
 	p, reason, err := r.newProjection(record, request)
-	if reason != "" || err != nil {
-		return nil, reason, err
+	if p == nil || len(p.episodes) > 0 || !record.IsDelayed {
+		return p, reason, err
 	}
-	defer endStep(ctx, "project")
-	return p.measureEpisodes(ctx)
+	// Once the senders have caught up, the record says little about the health of the fleet.
+	tick := getDefaultEnd(r.snapshot.Epoch.SealedAt)
+	if end, err := r.findDeliveredEnd(ctx, tick, record); end == tick || err != nil {
+		return nil, reasonNoEpisode, err
+	}
+	return p, "", nil
 }
 
 // newProjection selects the windows, the scope and the episodes of request. It reads nothing.
@@ -122,10 +137,10 @@ func (p *projection) selectEpisodes() {
 }
 
 // canProjectHealth reports whether the record can stand for a search that would find no cause. That of a smaller scope has
-// a lower threshold, and is cheap.
+// a lower threshold, and is cheap. While history is being loaded, the record can lack whole services.
 func (p *projection) canProjectHealth() bool {
-	isChecked := p.record.Bounds != nil && p.isInRecordWindow()
-	return p.isFleetWide && isChecked && (!p.hasOwnWindows() || p.isLargeScope())
+	return p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil && p.isInRecordWindow() &&
+		!slices.ContainsFunc(p.record.Coverage, func(entry coverage.Coverage) bool { return entry.HasRecentRecording })
 }
 
 func (p *projection) isInRecordWindow() bool {

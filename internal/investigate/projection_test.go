@@ -182,6 +182,7 @@ func TestASharedDependencyIsProjectedForEachOfItsCallers(t *testing.T) {
 func TestAHealthyFleetIsProjectedWithItsLimits(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: 6 * time.Minute}
 	fleet.generateRows()
+	fleet.addQuietServices()
 	f := newAnalyzedFleet(t, &fleet)
 	searched := f.investigate(Request{})
 	f.runTick(fleet.window)
@@ -236,6 +237,25 @@ func TestATickEndsWhereMostSendersHaveDelivered(t *testing.T) {
 				t.Errorf("gaps=%q do not state the delay", result.Gaps)
 			}
 		}
+	}
+}
+
+func TestAWaitForCoverageAlsoWaitsForARecordWithTheLateSources(t *testing.T) {
+	fleet := findScenario("failing dependency").fleet
+	fleet.instrumentation, fleet.window = peerNames, 3*time.Minute
+	fleet.generateRows()
+	f := newAnalyzedFleet(t, &fleet)
+	isReady := func() bool {
+		stage := &coverageStage{screenStage: newScreenStage(reader{f.engine, f.getSnapshot()}, Request{Service: "tax"})}
+		return stage.isReadyToAnalyze(t.Context())
+	}
+	fleet.lagging = map[model.Signal][]string{model.Logs: {"tax"}}
+	f.runTick(fleet.window)
+	if fleet.lagging = nil; isReady() {
+		t.Error("the wait has ended, although the logs of tax lagged at the tick")
+	}
+	if f.runTick(fleet.window); !isReady() {
+		t.Error("the wait goes on after a tick with all sources")
 	}
 }
 
@@ -315,7 +335,7 @@ func TestAnEpisodeKeepsItsIDAndStaysAfterItsEnd(t *testing.T) {
 			t.Fatalf("after minutes=%d: episodes=%+v, expected one with id=%s", minutes, episodes, id)
 		}
 	}
-	checkCauses(t, f.project(Request{}), "")
+	checkCauses(t, f.investigate(Request{}), "")
 	result := f.project(Request{
 		Service: "storefront", Current: f.getWindow(20*time.Second, 110*time.Second), Baseline: f.getWindow(-5*time.Minute, -3*time.Minute),
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,9 +19,8 @@ import (
 )
 
 const (
-	coveragePollInterval = 200 * time.Millisecond
-	maxWaitLimit         = 10 * time.Minute
-	releaseTimeout       = 5 * time.Second
+	maxWaitLimit   = 10 * time.Minute
+	releaseTimeout = 5 * time.Second
 	// maxRunningCount bounds the investigations that one node coordinates, including those that wait for coverage.
 	maxRunningCount = 1024
 )
@@ -196,27 +194,4 @@ func (s *Service) runUnderSnapshot(
 		return catalog.Snapshot{}, err
 	}
 	return catalog.Snapshot{}, read(ctx, snapshot)
-}
-
-// waitForCoverage returns once no source in scope is still due to cover the current window, or when ctx ends. It treats
-// an error as incomplete coverage, because the investigation reports one that persists.
-func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Request) {
-	a := &coverageStage{screenStage: newScreenStage(reader{}, request)}
-	isCovered := func() bool {
-		return a.loadCoverage(ctx) == nil && len(a.coverage) > 0 && !slices.ContainsFunc(a.coverage, a.isStillDue)
-	}
-	var lastEpoch model.EpochNumber
-	for {
-		snapshot, err := s.snapshots.ResolveSnapshot(ctx, tenant, "")
-		if err == nil && snapshot.Epoch.Number != lastEpoch {
-			a.reader, lastEpoch = reader{s.Engine, snapshot}, snapshot.Epoch.Number
-			// Data that arrives can add services to the scope, so it is screened again once the known part is covered.
-			if (a.scope == nil || isCovered()) && a.screenScope(ctx) == nil && isCovered() {
-				return
-			}
-		}
-		if admission.Sleep(ctx, coveragePollInterval) != nil {
-			return
-		}
-	}
 }

@@ -36,7 +36,7 @@ func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, pr
 		return nil, err
 	}
 	content := found.buildContent()
-	if end < tick {
+	if content.IsDelayed = end < tick; content.IsDelayed {
 		gap := "Most senders are late, so only the records before " + report.FormatClock(end) + " were searched."
 		content.Omissions, content.SharedNotes = append(content.Omissions, gap), append(content.SharedNotes, gap)
 	}

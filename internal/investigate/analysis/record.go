@@ -24,8 +24,9 @@ import (
 
 // Content is what a tick stores: the outcome of a fleet-wide search without windows, and the episodes of earlier ticks.
 type Content struct {
-	// Current is the window that was searched. It ends at the tick, unless most senders are late.
-	Current model.TimeRange
+	// Current is the window that was searched. It ends at the tick, unless IsDelayed because most senders are late.
+	Current   model.TimeRange
+	IsDelayed bool
 	// ObservedFromNanos is the start of the time that this tick and its predecessors have searched without a gap.
 	ObservedFromNanos int64
 	Fleet             *Findings
@@ -161,7 +162,7 @@ func (c *Content) SetScope(scope *localize.Scope) {
 	}
 }
 
-// ClipCoverage returns the coverage of window, which must be a part of r.Current.
+// ClipCoverage returns the coverage of window, as far as that is a part of r.Current.
 func (r *Record) ClipCoverage(window model.TimeRange) []coverage.Coverage {
 	entries := slices.Clone(r.Coverage)
 	for index := range entries {
