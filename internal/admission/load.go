@@ -10,11 +10,6 @@ import (
 const (
 	// loadAveragingTime spans the flushes of several shards.
 	loadAveragingTime = 8 * time.Second
-	// MinHighLoad is the Load.GetTotal of a node with little spare capacity. Replication, merges and the network take the
-	// rest of its processors.
-	MinHighLoad = 0.35
-	// MinSaturatedLoad is the Load.Write from which a node is about to refuse batches.
-	MinSaturatedLoad = 0.7
 	// A node has a backlog while minBacklogCount investigations wait for a slot, averaged over backlogAveragingTime.
 	minBacklogCount, backlogAveragingTime = 2.5, 2 * time.Second
 	// maxBusyWithRoom leaves the processor time for one more of about four shards, and for merges.
@@ -46,9 +41,8 @@ func (c Cause) String() string {
 
 // Load is the one measure of how busy a node is. Its zero value is that of an idle node. It is sent between nodes.
 type Load struct {
-	// Write and Investigation are the recent numbers of held CPU slots for each processor.
-	Write         float64 `cbor:"1,keyasint,omitempty"` // Of Ingest and Flush.
-	Investigation float64 `cbor:"2,keyasint,omitempty"`
+	// The keys 1 and 2 are in the heartbeats of 0.6.0.
+
 	// WaitingCount is the recent number of investigations that wait for a slot.
 	WaitingCount float64 `cbor:"3,keyasint,omitempty"`
 	Cause        Cause   `cbor:"4,keyasint,omitempty"`
@@ -68,12 +62,6 @@ func (l Load) HasRoom() bool { return !l.IsBehind() && !l.WasBehind && l.Busy < 
 // HasBacklog reports whether investigations delay each other on the node.
 func (l Load) HasBacklog() bool { return l.WaitingCount >= minBacklogCount }
 
-// GetTotal returns the sum of the fields.
-func (l Load) GetTotal() float64 { return l.Write + l.Investigation }
-
-// IsHigh reports whether further work would mostly wait for a processor.
-func (l Load) IsHigh() bool { return l.GetTotal() >= MinHighLoad }
-
 // movingAverage is an exponential moving average.
 type movingAverage struct {
 	updatedAt time.Duration
@@ -89,20 +77,6 @@ func (a *movingAverage) addSample(now, averagingTime time.Duration, sample float
 	return a.value
 }
 
-// loadAverage is the movingAverage of the slots of one class.
-type loadAverage struct {
-	movingAverage
-	busyTime time.Duration
-}
-
-func (a *loadAverage) updateSlotCount(now, busyTime time.Duration) float64 {
-	if now > a.updatedAt {
-		a.addSample(now, loadAveragingTime, (busyTime-a.busyTime).Seconds()/(now-a.updatedAt).Seconds())
-		a.busyTime = busyTime
-	}
-	return a.value
-}
-
 // GetLoad returns the Load of the node of ctx.
 func GetLoad(ctx context.Context) Load { return getScope(ctx).request.controller.GetLoad() }
 
@@ -114,13 +88,8 @@ func (c *Controller) GetLoad() Load {
 	s := c.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	measureClass := func(class Class) float64 {
-		queue := &s.classes[class]
-		return queue.load.updateSlotCount(s.getTime(), queue.busyTime) / float64(s.processorCount)
-	}
 	waitingCount := float64(s.classes[Investigation].countWaitingRequests())
 	load := *c.loads.own.Load()
-	load.Write, load.Investigation = measureClass(Ingest)+measureClass(Flush), measureClass(Investigation)
 	load.WaitingCount = s.waitingInvestigations.addSample(s.getTime(), backlogAveragingTime, waitingCount)
 	return load
 }

@@ -60,7 +60,6 @@ type classQueue struct {
 
 	guaranteedAt time.Duration // From when the class has had less than its guaranteed share.
 	busyTime     time.Duration
-	load         loadAverage
 	// saturatedUntil lies ahead while the class has recently used more than two thirds of the shared slots.
 	saturatedUntil time.Duration
 	expiredCount   int64
