@@ -1,5 +1,7 @@
 # Placing by load and capacity
 
+0.7.0 replaced all of this but the cores by [one load signal](one-load-signal.md).
+
 ## Problem
 
 Every node led the same number of shards, so the slowest machine set the rate: 24 nodes reached 69 to 82% of linear scaling. An overloaded node shed some
