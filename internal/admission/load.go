@@ -12,8 +12,9 @@ const (
 	loadAveragingTime = 8 * time.Second
 	// A node has a backlog while minBacklogCount investigations wait for a slot, averaged over backlogAveragingTime.
 	minBacklogCount, backlogAveragingTime = 2.5, 2 * time.Second
-	// maxBusyWithRoom leaves the processor time for one more of about four shards, and for merges.
-	maxBusyWithRoom      = 0.75
+	// maxBusyWithRoom leaves the processor time for one more of about four shards. Up to 0.87, four-core machines had
+	// half of the SchedulerDelay that makes a node behind.
+	maxBusyWithRoom      = 0.8
 	caughtUpPollInterval = 100 * time.Millisecond
 )
 

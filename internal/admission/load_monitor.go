@@ -34,7 +34,7 @@ var causePolicies = [causeCount]causePolicy{
 	SchedulerDelay: {high: 0.025, low: 0.010}, // Seconds.
 	IngestDelay:    {high: 0.050, low: 0.020}, // Seconds.
 	SyncDelay:      {high: 0.250, low: 0.125}, // Seconds.
-	FullMemtables:  {high: 0.5, low: 0.4},     // Of their limit. A shard flushes when those of a node reach a third.
+	FullMemtables:  {high: 0.5, low: 0.45},    // Of their limit. A shard flushes when those of a node reach a third.
 }
 
 // loadSample has the measurements at the end of elapsedTime.

@@ -74,6 +74,8 @@ type Options struct {
 	ListZoneNodes func() []model.Peer
 	// IsNodeLost reports whether the disk of a node is known never to return. Silence is no such knowledge. Optional.
 	IsNodeLost func(model.NodeID) bool
+	// IsNodeBehind reports whether a node has recently lacked capacity. It is called on each tick. Optional.
+	IsNodeBehind func(model.NodeID) bool
 	// IsNodeRetired reports whether the cluster has committed that a node is no member any more. Optional.
 	IsNodeRetired func(model.NodeID) bool
 	// IsNodeFenced reports whether the cluster has been recovered without a node. Optional.

@@ -83,6 +83,7 @@ func (h *Host) pollPeer(ctx context.Context, peer model.Peer) time.Duration {
 	if err == nil && h.options.OnPoll != nil {
 		h.options.OnPoll(peer.ID, time.Since(startTime), response.Delay)
 	}
+	h.forgetTimingIfGone(peer.ID, err)
 	if response.IsCallerFenced {
 		h.fail(ErrFenced)
 	}

@@ -2,8 +2,6 @@ package consensus
 
 import (
 	"context"
-	"errors"
-	"syscall"
 
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -69,9 +67,7 @@ func (h *Host) fetchReport(peer model.Peer, group GroupID, minTerm uint64) (repo
 	if err == nil {
 		return peerReport, nil
 	}
-	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrNodeReplaced) {
-		h.inbox.post(func() { delete(h.peerTimings, peer.ID) }) // The process is gone, not slow.
-	}
+	h.forgetTimingIfGone(peer.ID, err)
 	if h.isNodeLost(peer.ID) {
 		return report{isOfLostDisk: true}, nil
 	}

@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -18,7 +20,10 @@ import (
 const (
 	electionTicks    = 20 // The timeout of a peer that is not delayed.
 	maxElectionTicks = 10 * electionTicks
-	heartbeatTicks   = 2
+	// behindElectionTicks is the least timeout of a peer that is behind. Its first long stall would otherwise end all its
+	// leaderships at once, before any gap has raised its timeout.
+	behindElectionTicks = 3 * electionTicks
+	heartbeatTicks      = 2
 	// timeoutGapFactor is the timeout as a multiple of the recent gaps between the envelopes of a peer.
 	timeoutGapFactor = 3
 	gapMemoryTicks   = 20 * electionTicks
@@ -84,11 +89,22 @@ func (h *Host) recordEnvelope(from model.NodeID, bootID uint64) {
 	timing.recordEnvelope(h.tickCount)
 }
 
-func (h *Host) getTimeoutTicks(node model.NodeID) int {
-	if timing := h.peerTimings[node]; timing != nil {
-		return timing.timeoutTicks
+// forgetTimingIfGone restores the shortest timeout of a node if the error of a call shows that its process has ended.
+func (h *Host) forgetTimingIfGone(node model.NodeID, err error) {
+	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrNodeReplaced) {
+		h.inbox.post(func() { delete(h.peerTimings, node) })
 	}
-	return electionTicks
+}
+
+func (h *Host) getTimeoutTicks(node model.NodeID) int {
+	timing := h.peerTimings[node]
+	switch {
+	case timing == nil:
+		return electionTicks
+	case h.options.IsNodeBehind != nil && h.options.IsNodeBehind(node):
+		return max(timing.timeoutTicks, behindElectionTicks)
+	}
+	return timing.timeoutTicks
 }
 
 // electionTimer counts ticks since the last message of a leader.

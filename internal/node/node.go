@@ -256,6 +256,7 @@ func (n *node) openHost() error {
 		Payloads:       shard.PayloadCodec{},
 		ResolveAddress: n.control.ResolveAddress, ListNodes: n.control.ListPeers, IsNodeLost: n.control.IsNodeLost,
 		IsNodeRetired: n.control.IsNodeRetired, IsNodeFenced: n.control.IsNodeFenced,
+		IsNodeBehind:  func(id model.NodeID) bool { return n.admission.GetPeerLoad(id).WasBehind },
 		ListZoneNodes: n.control.ListZonePeers,
 		OnSpareChange: n.store.SetSpareLogBytes, OnSync: n.recordSync, OnPoll: n.latencies.RecordRoundTrip,
 		GetRecentStall: n.latencies.GetRecentStall,

@@ -1,8 +1,10 @@
 package sim_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -89,5 +91,38 @@ func TestLeadershipsAreEvenAfterAZoneOutageAndAStaggeredRestart(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 		waitForLeaderCounts(t, cluster, 30*time.Second, isBalanced)
+	})
+}
+
+// The isolation stands for a stall of the process, which is common on a saturated node.
+func TestNodeThatIsBehindKeepsItsLeadershipsThroughOneStall(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		cluster := startZonedCluster(t)
+		startLoad(t, cluster, workload.Options{SourceCount: 12, BatchInterval: 500 * time.Millisecond})
+		for _, member := range cluster.Nodes {
+			member.SetSyncDelay(400 * time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		stalledNode := cluster.Nodes[1]
+		countLosses := func() int {
+			log, err := os.ReadFile(stalledNode.LogFile)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return bytes.Count(log, []byte("a leadership has moved"))
+		}
+		for _, stall := range []struct {
+			duration      time.Duration
+			expectedCount int
+		}{{2200 * time.Millisecond, 0}, {7 * time.Second, leadershipsPerNode}} {
+			previousCount := countLosses()
+			cluster.Isolate(stalledNode)
+			time.Sleep(stall.duration)
+			cluster.Heal()
+			time.Sleep(2 * time.Second)
+			if count := countLosses() - previousCount; count != stall.expectedCount {
+				t.Errorf("stall=%+v: lost_count=%d", stall, count)
+			}
+		}
 	})
 }
