@@ -45,6 +45,7 @@ type scheduler struct {
 	origin        time.Time // Of the monotonic times below.
 
 	rescheduledAtNanos atomic.Int64
+	interactiveNanos   atomic.Int64 // The slot time of the interactive classes since their last reschedule.
 
 	mutex           sync.Mutex
 	classes         [classCount]classQueue
@@ -157,12 +158,7 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	if (target.request.class == Ingest || target.request.isBatch) && target.request.tenant != "" { // The node's own work has no sender to refuse.
 		limits = IngestQueueLimits
 	}
-	// A slot passes from goroutine to goroutine ahead of the processor's run queue, which would wait up to 10 ms.
-	now := int64(s.getTime())
-	if ranks[target.request.class] > ranks[Upload] && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos {
-		s.rescheduledAtNanos.Store(now)
-		defer runtime.Gosched()
-	}
+	defer s.reschedule(target)
 	queuedWaiter, err := s.acquireOrEnqueue(target, &limits)
 	if queuedWaiter == nil {
 		return err
@@ -182,6 +178,26 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 		target.isQueued = false
 	}
 	return err
+}
+
+// reschedule lets the goroutines without a slot run. A slot passes from goroutine to goroutine ahead of the processor's
+// run queue, which would otherwise wait for up to 10 ms. On a busy node the caller then waits for milliseconds itself, so
+// the interactive classes do that once per sliceDuration of their work, and the wait is not part of the new slice.
+func (s *scheduler) reschedule(target *slot) {
+	switch class, now := target.request.class, int64(s.getTime()); {
+	case class.isInteractive():
+		if s.interactiveNanos.Load() < int64(sliceDuration) {
+			return
+		}
+		s.interactiveNanos.Store(0)
+	case ranks[class] > ranks[Upload] && now-s.rescheduledAtNanos.Load() >= minRescheduleNanos:
+		s.rescheduledAtNanos.Store(now)
+	default:
+		return
+	}
+	startNanos := int64(s.getTime())
+	runtime.Gosched()
+	target.sliceStartNanos.Add(int64(s.getTime()) - startNanos)
 }
 
 func (s *scheduler) acquireOrEnqueue(target *slot, limits *QueueLimits) (queuedWaiter *waiter, err error) {
@@ -235,6 +251,7 @@ func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
 		maxCredit := maxGuaranteedCredit
 		if target.request.class.isInteractive() {
 			maxCredit = maxInteractiveCredit
+			s.interactiveNanos.Add(int64(elapsedTime))
 		}
 		// The upper bound keeps time that no other class needed from counting against the guarantee later.
 		repayment := elapsedTime * 100 / time.Duration(percent*s.sharedSlotCount)
