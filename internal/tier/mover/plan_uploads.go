@@ -78,13 +78,16 @@ func (p *pass) planUploads(diskParts []*catalog.Part) {
 	}
 	point, partsBySide := p.Catalog.State().GetRestorePoint(), map[bool][]*catalog.Part{}
 	uploadsFlushes := point.HasWaited(catalog.FlushUploadDelay, p.leaseTime)
+	// A running merge usually commits first, with the objects of its outputs, and the upload of its inputs then fails.
+	awaitsMerges := !point.HasWaited(catalog.FlushUploadDelay*3/2, p.leaseTime) && !p.isCatchingUp()
 	for _, entry := range slices.Backward(diskParts) {
 		// A batch index needs its object no sooner than the rows of its flush, and its shard often merges it before.
 		// The object also repairs one that lacks a required file.
 		isNewIndex := entry.Kind == catalog.BatchIndex && !point.Includes(entry) &&
 			p.leaseTime-entry.CreatedAt < min(p.options.MergeDelay, catalog.FlushUploadDelay) &&
 			(p.thirdFilePolicy != bucket.RequiredThirdFile || p.classifyFiles(entry).durableCount >= catalog.MaxFileCount)
-		if entry.AwaitsUpload() && !isNewIndex || uploadsFlushes && point.AwaitsObject(entry) {
+		isBeingReplaced := awaitsMerges && p.running[partKey{id: entry.ID}] != nil
+		if entry.AwaitsUpload() && !isNewIndex || uploadsFlushes && point.AwaitsObject(entry) && !isBeingReplaced {
 			partsBySide[point.Includes(entry)] = append(partsBySide[point.Includes(entry)], entry)
 		}
 	}

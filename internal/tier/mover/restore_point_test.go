@@ -68,3 +68,22 @@ func TestMergeBacklogGivesAnOverdueRestorePointNoPartWithoutAnObject(t *testing.
 		t.Errorf("pending_part_count=%d, expected 0", listing.PendingPartCount)
 	}
 }
+
+func TestUploadOfAFlushWaitsBrieflyForItsRunningMerge(t *testing.T) {
+	c := newTestCluster(t, Options{MergeDelay: time.Hour}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	ctx, _ := c.startWithLoads()
+	c.flushAroundRestorePoint()
+	planner := c.nodes[0].planner
+	for _, entry := range c.listLiveParts() {
+		planner.running[partKey{id: entry.ID}] = &job{}
+	}
+	mergeInputCount := len(planner.running)
+	for _, expectsUpload := range []bool{false, true} {
+		c.advanceTime(catalog.FlushUploadDelay)
+		planner.uploadBudget = transferBudget{availableBytes: 1 << 30}
+		count := c.countStartedJobs(ctx, func(p *pass) { p.planUploads(p.parts) }) - mergeInputCount
+		if (count > 0) != expectsUpload {
+			t.Errorf("upload_count=%d, expected any: %t", count, expectsUpload)
+		}
+	}
+}
