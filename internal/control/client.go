@@ -104,7 +104,8 @@ func NewClient(options Options) *Client {
 		reporter:      &reporter{catalogAccess: access, fence: reportFence{requested: make(chan struct{}, 1)}},
 		recoverer:     newRecoverer(access),
 	}
-	client.links.access, client.gate.requested = access, make(chan struct{}, 1)
+	client.links.access = access
+	client.gate.requested, client.gate.getCut = make(chan struct{}, 1), client.getNewestCut
 	rpc.Register(options.Transport, methodReachesAll, func(context.Context, struct{}) (bool, error) {
 		return access.HasReadLease() && len(client.links.listUnreachableNodes()) == 0, nil
 	})

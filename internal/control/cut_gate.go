@@ -17,7 +17,8 @@ import (
 // Invariants:
 //   - A withheld report equals a delayed message: it keeps the time and the catalog index of its capture.
 //   - The reports of a shard are sent in the order of their capture.
-//   - No acknowledgement waits for the gate, and no report is withheld for more than maxWithheldTime.
+//   - No report is withheld for more than maxWithheldTime. An acknowledgement waits for the gate only in the first
+//     fenceDuration of a leadership.
 
 const (
 	// maxWithheldTime leaves more than half of the 10 s of the freshness promise for the seal.
@@ -37,7 +38,8 @@ type capturedReport struct {
 
 // cutGate is the state of the gate on one node.
 type cutGate struct {
-	requested chan struct{} // Has an element while a flush waits for a preparation that has not been started.
+	requested chan struct{}              // Has an element while a flush or a new leadership waits for the start of a preparation.
+	getCut    func(model.ShardID) uint64 // Of the newest epoch.
 
 	mutex       sync.Mutex
 	shards      map[model.ShardID]*gatedShard // Those that this node led at the last heartbeat.
@@ -46,33 +48,40 @@ type cutGate struct {
 }
 
 type gatedShard struct {
-	released      capturedReport // The newest that a heartbeat may send.
-	requiredIndex uint64         // An acknowledgement waits for a report with this AppliedIndex.
+	released capturedReport // The newest that a heartbeat may send.
+	// isNew is true until the first report of a leadership is released. released has the cut of the previous leader then.
+	isNew         bool
+	requiredIndex uint64 // An acknowledgement waits for a report with this AppliedIndex.
 	// isBypassed is true if requiredIndex has released a report since the last preparation. Spread batches are likely to do
 	// so again, and a cut inside a prepared range would make the preparation useless.
 	isBypassed bool
 }
 
-// selectReports returns the report to send for each result of capture. It withholds none for more than maxAge.
-func (g *cutGate) selectReports(capture func() []capturedReport, maxAge time.Duration) []capturedReport {
+// selectReports returns the reports to send for the results of capture. It withholds none for more than maxAge.
+func (g *cutGate) selectReports(capture func() []capturedReport, maxAge time.Duration) (reports []capturedReport) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	reports, shards := capture(), map[model.ShardID]*gatedShard{}
-	for index, report := range reports {
+	shards := map[model.ShardID]*gatedShard{}
+	for _, report := range capture() {
 		shard := g.shards[report.Shard]
-		switch {
-		case shard == nil || shard.released.Term != report.Term:
-			shard = &gatedShard{}
-		case shard.released.AppliedIndex == report.AppliedIndex:
+		if shard == nil || shard.released.Term != report.Term {
+			shard = &gatedShard{released: report, isNew: true}
+			shard.released.AppliedIndex = g.getCut(report.Shard)
+			sendRequest(g.requested)
+		}
+		switch shards[report.Shard] = shard; {
+		case shard.released.AppliedIndex >= report.AppliedIndex:
 		case shard.released.AppliedIndex < shard.requiredIndex:
 			shard.isBypassed = true
 		case g.isOverdue || time.Since(shard.released.confirmedAt) >= maxAge:
 			g.isOverdue = g.isPreparing
+		case shard.isNew:
+			continue
 		default:
-			reports[index] = shard.released
-			reports[index].Voters = report.Voters
+			shard.released.Voters = report.Voters
+			report = shard.released
 		}
-		shard.released, shards[report.Shard] = reports[index], shard
+		shard.released, shard.isNew, reports = report, false, append(reports, report)
 	}
 	g.shards = shards
 	return reports
@@ -87,16 +96,18 @@ func (g *cutGate) requireReport(position model.LogPosition) {
 	}
 }
 
-// beginPreparation returns the results of capture, and the entries that they add to the released reports.
+// beginPreparation returns the results of capture whose leadership a heartbeat has seen, and the entries that they add
+// to the released reports.
 func (g *cutGate) beginPreparation(capture func() []capturedReport) (reports []capturedReport, ranges []model.LogRange) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isPreparing, reports = true, capture()
-	for _, report := range reports {
+	g.isPreparing = true
+	for _, report := range capture() {
 		shard := g.shards[report.Shard]
-		if shard == nil {
+		if shard == nil || shard.released.Term != report.Term {
 			continue
 		}
+		reports = append(reports, report)
 		if after := shard.released.AppliedIndex; after < report.AppliedIndex && !shard.isBypassed {
 			ranges = append(ranges, model.LogRange{Shard: report.Shard, After: after, Through: report.AppliedIndex})
 		}
@@ -112,8 +123,14 @@ func (g *cutGate) finishPreparation(reports []capturedReport) (hasAdvanced bool)
 	g.isPreparing, g.isOverdue = false, false
 	for _, report := range reports {
 		shard := g.shards[report.Shard]
-		if shard != nil && shard.released.Term == report.Term && shard.released.AppliedIndex < report.AppliedIndex {
-			shard.released, hasAdvanced = report, true
+		switch {
+		case shard == nil || shard.released.Term != report.Term || shard.released.AppliedIndex >= report.AppliedIndex:
+		case shard.isNew && g.getCut(report.Shard) > shard.released.AppliedIndex:
+			// The last report of the previous leader has been sealed, so the prepared range starts before the cut.
+			shard.released.AppliedIndex = g.getCut(report.Shard)
+			sendRequest(g.requested)
+		default:
+			shard.released, shard.isNew, hasAdvanced = report, false, true
 		}
 	}
 	return hasAdvanced
@@ -127,6 +144,13 @@ func (g *cutGate) getReleasedIndex(shard model.ShardID) (index uint64, isLeader 
 		return gated.released.AppliedIndex, true
 	}
 	return 0, false
+}
+
+func (c *reporter) getNewestCut(shard model.ShardID) uint64 {
+	if epoch := c.state.GetNewestEpoch(); epoch != nil {
+		return epoch.Cuts.GetIndex(shard)
+	}
+	return 0
 }
 
 func (c *reporter) isGateEnabled() bool {

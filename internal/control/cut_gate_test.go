@@ -15,10 +15,12 @@ type gateFixture struct {
 	cutGate
 	t       *testing.T
 	current capturedReport
+	cut     uint64
 }
 
 func newGateFixture(t *testing.T) *gateFixture {
-	f := &gateFixture{t: t}
+	f := &gateFixture{t: t, cut: 10}
+	f.getCut = func(model.ShardID) uint64 { return f.cut }
 	f.applyEntries(10)
 	f.verifyReport(10, time.Hour)
 	return f
@@ -56,8 +58,25 @@ func TestReportIsWithheldUntilItIsPrepared(t *testing.T) {
 	f.verifyReport(10, time.Hour)
 	f.finishPreparation(reports)
 	f.verifyReport(20, time.Hour)
+}
+
+func TestNewLeaderPreparesFromTheLastCutOfItsPredecessor(t *testing.T) {
+	f := newGateFixture(t)
 	f.current.Term++
+	f.applyEntries(30)
+	f.cut = 20
+	for _, after := range []uint64{20, 25} {
+		if reports := f.selectReports(f.captureReports, time.Hour); len(reports) > 0 {
+			t.Fatalf("reports=%+v before the preparation after index=%d, expected none", reports, after)
+		}
+		reports := f.verifyPreparation(model.LogRange{After: after, Through: 30})
+		f.cut = 25
+		f.finishPreparation(reports)
+	}
+	f.applyEntries(40)
 	f.verifyReport(30, time.Hour)
+	f.current.Term++
+	f.verifyReport(40, 0)
 }
 
 func TestAcknowledgementBypassesAPreparation(t *testing.T) {

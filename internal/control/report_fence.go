@@ -72,8 +72,9 @@ func (c *reporter) WaitForReport(
 	ctx context.Context, tenant string, isSpread bool, position model.LogPosition, leadership Leadership,
 ) error {
 	f, deadline := &c.fence, leadership.StartedAt.Add(fenceDuration)
+	bypassesGate := isSpread || c.state.HasSpreadSender(tenant) || c.state.FencesAllTenants()
 	switch {
-	case isSpread || c.state.HasSpreadSender(tenant) || c.state.FencesAllTenants():
+	case bypassesGate:
 		// A later heartbeat includes position, so it does not extend the wait.
 		deadline = f.getDeadline(position.Shard, leadership)
 	case time.Now().Before(deadline):
@@ -88,7 +89,9 @@ func (c *reporter) WaitForReport(
 		if f.getShard(position.Shard).confirmedIndex >= position.Index {
 			return true
 		}
-		c.gate.requireReport(position)
+		if bypassesGate {
+			c.gate.requireReport(position)
+		}
 		sendRequest(f.requested)
 		return false
 	})

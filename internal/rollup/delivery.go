@@ -15,7 +15,7 @@ import (
 
 const (
 	deliveryMethod  = "rollup.delivery.v1"
-	deliveryTimeout = time.Second
+	deliveryTimeout = 2 * time.Second
 	// deliveryGracePeriod is how long a leader waits for the other nodes once half have answered. Until then, the leader
 	// itself can be the slow one.
 	deliveryGracePeriod = 40 * time.Millisecond

@@ -12,7 +12,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
-	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -69,9 +68,7 @@ func (f *follower) followGroup(ctx context.Context, group []*replica, newest *po
 	if previous.Epoch >= newest.Epoch {
 		return nil
 	}
-	needsFlush := func(shard *catalog.Shard) bool { return shard.FlushedIndex > previous.Cuts.GetIndex(shard.ID) }
-	isCopied := slices.ContainsFunc(f.options.Catalog.State().ListShards(), needsFlush) &&
-		f.shouldCopy(ctx, group, previous, newest)
+	isCopied := f.needsFlushes(group, previous, newest) && f.shouldCopy(ctx, group, previous, newest)
 	if previous.canReach(newest, maxFollowLag) && !isCopied {
 		defer prometheus.NewTimer(f.metrics.advanceSeconds).ObserveDuration()
 		if err := f.catchUp(ctx, group, newest); !model.HasCode(err, model.CodeGone) {
@@ -82,6 +79,15 @@ func (f *follower) followGroup(ctx context.Context, group []*replica, newest *po
 		r.setCurrent(false)
 	}
 	return nil
+}
+
+// needsFlushes reports whether group, which is at previous, lacks the delivery of an entry that has been flushed.
+func (f *follower) needsFlushes(group []*replica, previous, newest *position) bool {
+	record := &advance{Positions: []*position{newest}}
+	missingRanges := f.addDeliveredPartials(record, group, listEpochRanges(previous, record.Positions))
+	return slices.ContainsFunc(missingRanges, func(missing epochRange) bool {
+		return missing.entries.After < f.options.Catalog.State().GetShard(missing.entries.Shard).FlushedIndex
+	})
 }
 
 // catchUp advances replicas with one position to newest. The error is CodeGone if a flush that they need is deleted.

@@ -70,9 +70,10 @@ const (
 	extentPercent   = 1
 	manifestPercent = 3 // Those from the bucket.
 	scanPercent     = 3
-	partialPercent  = 4 // Those that replicas have requested.
-	preparedPercent = 5 // About 30 s of the partials of the shards that a node leads.
-	inboxPercent    = 2 // About 20 s of deliveries.
+	partialPercent  = 2 // Those that replicas have requested.
+	preparedPercent = 3 // At the full load, about maxResumeLag of the partials of the shards that a node leads.
+	// inboxPercent outlasts fetchTimeout. A replica that has lost deliveries needs flushes, and then falls further behind.
+	inboxPercent = 6
 )
 
 const (
