@@ -13,6 +13,8 @@ import (
 const (
 	// visibilityDelay is the age of a span that a new snapshot is sure to have: a flush of 5 s, and 2 s of freshness.
 	visibilityDelay = 7 * time.Second
+	// windowRounding is how far outside its window an investigation can read, because rollups have cells of 10 s.
+	windowRounding = 10 * time.Second
 	// recoveryDelay is how long after its end a fault may still be named. A wide one has wideRecoveryDelay, because it
 	// reaches services whose requests are too sparse to show its end soon.
 	recoveryDelay     = 2 * time.Minute
@@ -121,7 +123,8 @@ func getOverlap(fault *injectedFault, request plannedRequest, now time.Time) (ov
 	if overlap = end.Sub(start); fault.hasEnded(window.End) && 2*overlap < window.End.Sub(window.Start) {
 		overlap = 0
 	}
-	return overlap, fault.start.Before(window.End) && !fault.hasEnded(window.Start.Add(-visibilityDelay))
+	return overlap, fault.start.Before(window.End.Add(windowRounding)) &&
+		!fault.hasEnded(window.Start.Add(-windowRounding))
 }
 
 func (t groundTruth) getExpectation(request plannedRequest, now time.Time) (expected expectation) {

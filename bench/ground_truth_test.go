@@ -47,7 +47,8 @@ func TestGroundTruthFollowsTheTimesOfTheFaults(t *testing.T) {
 	zoneCause := loadgen.Cause{Service: "any", Kind: "attribute", Attributes: zone.Causes[0].Attributes}
 	otherZone := loadgen.Cause{Service: "any", Kind: "attribute",
 		Attributes: map[string]string{"cloud.availability_zone": "x"}}
-	beforeOnset := client.Window{Start: database.start.Add(-time.Minute), End: database.start}
+	beforeOnset := client.Window{Start: database.start.Add(-time.Minute), End: database.start.Add(-windowRounding)}
+	untilOnset := client.Window{Start: beforeOnset.Start, End: database.start}
 	for _, testCase := range []struct {
 		name      string
 		time      time.Time
@@ -65,6 +66,7 @@ func TestGroundTruthFollowsTheTimesOfTheFaults(t *testing.T) {
 			newFinding(database.Causes[0], victim), false},
 		{"undecided about a healthy window", database.end, beforeOnset, undecided, false},
 		{"healthy about a healthy window", database.end, beforeOnset, healthy, true},
+		{"cause in the last cell", database.end, untilOnset, newFinding(database.Causes[0]), true},
 		{"second incident missed", database.end, client.Window{}, newFinding(database.Causes[0]), false},
 		{"second incident found", database.end, client.Window{}, newFinding(database.Causes[0], release), true},
 		{"ended release", zone.start, client.Window{}, newFinding(release), false},
