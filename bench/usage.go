@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	processCPUMetric = "epochstore_process_cpu_seconds_total"
-	machineCPUMetric = "epochstore_machine_cpu_seconds_total"
+	processCPUMetric  = "epochstore_process_cpu_seconds_total"
+	machineCPUMetric  = "epochstore_machine_cpu_seconds_total"
+	machineDiskMetric = "epochstore_machine_disk_bytes_total"
 )
 
 // clusterUsage is what the nodes consumed in a period. It omits each node that missed one of the two scrapes.
@@ -43,6 +44,7 @@ func computeUsage(before, after clusterSample) clusterUsage {
 		NodeCount: len(periods), Cores: computeCoreUsage(periods),
 		RPCBytes: map[string]float64{}, SlotSeconds: map[string]float64{}, TickStepSeconds: map[string]float64{},
 	}
+	isCounted := map[string]bool{} // By host.
 	for _, period := range periods {
 		usage.Seconds += period.getSeconds() / float64(len(periods))
 		usage.CPUSeconds += period.getCPUSeconds()
@@ -50,8 +52,11 @@ func computeUsage(before, after clusterSample) clusterUsage {
 		usage.ElectionCount += period.getIncrease("epochstore_raft_elections_won_total", "")
 		usage.RecordCount += period.getIncrease("epochstore_ingest_records_total", "")
 		usage.RefusedBatches += period.getIncrease("epochstore_ingest_refusals_total", "")
-		usage.DiskReadBytes += period.getIncrease("epochstore_process_disk_bytes_total", "read")
-		usage.DiskWrittenBytes += period.getIncrease("epochstore_process_disk_bytes_total", "write")
+		if host := period.after.host; !isCounted[host] {
+			isCounted[host] = true
+			usage.DiskReadBytes += period.getIncrease(machineDiskMetric, "read")
+			usage.DiskWrittenBytes += period.getIncrease(machineDiskMetric, "write")
+		}
 		usage.TickCount += period.getIncrease("epochstore_analysis_tick_seconds_count", "")
 		usage.TickSeconds += period.getIncrease("epochstore_analysis_tick_seconds_sum", "")
 		period.addIncreasesByLabel(usage.RPCBytes, "epochstore_rpc_payload_bytes_total")

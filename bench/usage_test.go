@@ -13,7 +13,9 @@ func newNodeSample(host string, seconds int64, userSeconds, busySeconds, idleSec
 # TYPE %[2]s counter
 %[2]s{mode="busy"} %[4]g
 %[2]s{mode="idle"} %[5]g
-`, processCPUMetric, machineCPUMetric, userSeconds, busySeconds, idleSeconds))}
+# TYPE %[6]s counter
+%[6]s{direction="write"} %[7]d
+`, processCPUMetric, machineCPUMetric, userSeconds, busySeconds, idleSeconds, machineDiskMetric, 100*seconds))}
 }
 
 func TestNodesOfOneHostShareItsMachine(t *testing.T) {
@@ -25,8 +27,8 @@ func TestNodesOfOneHostShareItsMachine(t *testing.T) {
 		Total: coreSeconds{User: 3, Busy: 4, Idle: 4}, Busiest: coreSeconds{User: 2, Busy: 3, Idle: 1},
 		BusiestHost: "a",
 	}
-	if actual := computeUsage(before, after).Cores; actual != expected {
-		t.Errorf("cores=%+v, expected %+v", actual, expected)
+	if actual := computeUsage(before, after); actual.Cores != expected || actual.DiskWrittenBytes != 200 {
+		t.Errorf("usage=%+v, expected cores=%+v and 200 written bytes", actual, expected)
 	}
 }
 

@@ -16,7 +16,8 @@ break its equal bytes under one snapshot. Logs would have to be collected from e
 client places them by assuming that half of the time outside the handler comes first. On 24 machines that time had a median of 7 to 9 ms, which bounds the usual error at 5 ms.
 
 **`/metrics?collect=machine` has only the CPU and disk counters.** A round samples them at its start, when 90% of its requests have ended, and at its end. The whole
-page computes statistics over the catalog, which would compete with the last requests. The saving was not measured.
+page computes statistics over the catalog, which would compete with the last requests. The saving was not measured. Disk bytes first came from `/proc/self/io`, which showed three
+times those of the devices at the full load. They now come from `/proc/diskstats`.
 
 **The client does nothing else during a round.** It opens connections and collects garbage first, and decodes afterwards. On 24 machines the last of 200 requests left
 2 to 3 ms after the start. With about 3,000 requests in a period, the latest left 64 ms after it was due; latency counts from the due time.
@@ -26,7 +27,7 @@ page computes statistics over the catalog, which would compete with the last req
 a 10 s cell with it. The threshold of 30 failures, from which a cause is required, is a judgment; it is model-labelled.
 
 **Wide faults have their own topology.** The default fleet must stay comparable, and 22 scenarios gave the same bytes as in 0.6.0. At 4,000 services the deep graph has 14 levels and
-scopes of up to about 250 services. The database, authentication, DNS and zone faults are in the scope of about 60, 50, 80 and 97% of the services. The DNS and zone faults *lower* the
+scopes of up to about 250 services. The database, authentication, DNS and zone faults are in the scope of about 60, over 50, 80 and 97% of the services. The DNS and zone faults *lower* the
 number of spans, by 20 to 40%, because failed requests omit their remaining calls. Retries are limited to 8 for each trace, so there is no retry storm that feeds itself.
 
 **Requests for the first right answer are limited to two at once.** At first they started every second, whether or not the earlier ones had ended. On a starved cluster they

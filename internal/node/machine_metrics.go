@@ -1,18 +1,21 @@
 package node
 
 import (
+	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 )
 
 var (
 	processCPUMetric = prometheus.NewDesc("epochstore_process_cpu_seconds_total",
 		"CPU time of this process.", []string{"mode"}, nil)
-	processDiskMetric = prometheus.NewDesc("epochstore_process_disk_bytes_total",
-		"Bytes that this process has caused to be read from disks or written to them.", []string{"direction"}, nil)
+	machineDiskMetric = prometheus.NewDesc("epochstore_machine_disk_bytes_total",
+		"Bytes read from the machine's disks or written to them.", []string{"direction"}, nil)
 	machineCPUMetric = prometheus.NewDesc("epochstore_machine_cpu_seconds_total",
 		"Time of all processors of the machine. The mode steal is what the hypervisor has withheld.",
 		[]string{"mode"}, nil)
@@ -39,12 +42,26 @@ func collectMachineMetrics(metrics chan<- prometheus.Metric) {
 		emit(machineCPUMetric, "steal", total.Steal)
 		emit(machineCPUMetric, "idle", total.Idle)
 	}
-	process, err := filesystem.Self()
+	if readBytes, writtenBytes, err := countDiskBytes(); err == nil {
+		emit(machineDiskMetric, "read", float64(readBytes))
+		emit(machineDiskMetric, "write", float64(writtenBytes))
+	}
+}
+
+// countDiskBytes sums the disks that have a device, because partitions and volumes repeat their bytes. A process's own
+// counters would count a large folio again for each write to it.
+func countDiskBytes() (readBytes, writtenBytes uint64, _ error) {
+	const sectorBytes = 512 // In /proc/diskstats, for any disk.
+	filesystem, err := blockdevice.NewDefaultFS()
 	if err != nil {
-		return
+		return 0, 0, err
 	}
-	if counters, err := process.IO(); err == nil {
-		emit(processDiskMetric, "read", float64(counters.ReadBytes))
-		emit(processDiskMetric, "write", float64(counters.WriteBytes))
+	disks, err := filesystem.ProcDiskstats()
+	for _, disk := range disks {
+		if _, err := os.Stat(filepath.Join("/sys/block", disk.DeviceName, "device")); err == nil {
+			readBytes += disk.ReadSectors * sectorBytes
+			writtenBytes += disk.WriteSectors * sectorBytes
+		}
 	}
+	return readBytes, writtenBytes, err
 }
