@@ -99,6 +99,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 	})
 	if e.Transport != nil {
 		evidenceStep.register(e)
+		evidenceCopyStep.register(e)
 		evidencePrefetchStep.register(e)
 		suspectStep.register(e)
 		vectorStep.register(e)

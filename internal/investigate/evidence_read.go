@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
 )
@@ -32,7 +33,46 @@ var (
 			_, err := r.executeEvidence(ctx, task)
 			return nil, err
 		}}
+	// evidenceCopyStep runs on the standbys, so that a hedged evidenceStep finds the rows of the owner.
+	evidenceCopyStep = remoteStep[struct{}]{"investigate.copy_evidence.1", reader.copyEvidence}
 )
+
+func (r reader) copyEvidence(ctx context.Context, task servicesTask) ([]struct{}, error) {
+	return nil, admission.ForEach(ctx, len(task.Services), readConcurrency, func(ctx context.Context, index int) error {
+		return r.copyRows(ctx, task.Services[index], task.Queries[task.Services[index]])
+	})
+}
+
+// copyRows caches the owner's rows for those of requests that this node lacks. It runs a query of metrics itself, because
+// the key of that depends on its execution.
+func (r reader) copyRows(ctx context.Context, service string, requests []json.RawMessage) error {
+	var missingKeys []readKey
+	var missingRequests []json.RawMessage
+	for _, request := range requests {
+		selection, key, err := r.buildQueryKey(ctx, request, request)
+		if err == nil && selection.signal == model.Metrics {
+			_, err = r.executeQuery(ctx, request)
+		} else if err == nil && !r.results.Contains(key) {
+			missingKeys, missingRequests = append(missingKeys, key), append(missingRequests, request)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(missingKeys) == 0 {
+		return nil
+	}
+	task := servicesTask{Services: []string{service}, Queries: map[string][]json.RawMessage{service: missingRequests}}
+	results, err := evidenceStep.dispatchTask(ctx, r, task, prefetchHedgeDelay)
+	var rows []cbor.RawMessage
+	if err == nil {
+		err = wire.Unmarshal(results[0].Rows, &rows)
+	}
+	for index, encodedRows := range rows {
+		r.results.Put(missingKeys[index], encodedRows, int64(cap(encodedRows)))
+	}
+	return err
+}
 
 func (r reader) executeEvidence(ctx context.Context, task servicesTask) ([]serviceRows, error) {
 	results := make([]serviceRows, len(task.Services))

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
@@ -36,10 +37,23 @@ func (r reader) prefetchTotals(ctx context.Context, record *analysis.Record) err
 	if len(record.Fleet.Services) <= smallScopeSize {
 		return nil
 	}
-	_, err := vectorStep.runOnOwners(ctx, r, servicesTask{
-		Layout: cellLayout{Grids: summary.Grids{selectCurrentTotals(record.Current, record.Current.End)}},
+	return r.prefetchOnReplicas(ctx, servicesTask{
+		Partitions: rollup.ListPartitions(),
+		Layout:     cellLayout{Grids: summary.Grids{selectCurrentTotals(record.Current, record.Current.End)}},
+	}, vectorStep, vectorStep)
+}
+
+// prefetchOnReplicas runs ownerStep on the owners of task, and then standbyStep on their standbys.
+func (r reader) prefetchOnReplicas(ctx context.Context, task servicesTask, ownerStep, standbyStep remoteStep[struct{}]) error {
+	if _, err := ownerStep.dispatchTask(ctx, r, task, prefetchHedgeDelay); err != nil || r.Transport == nil {
+		return err
+	}
+	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
+	parts := r.divideTask(task)
+	return admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) error {
+		_, _ = standbyStep.runOnStandbys(ctx, r, parts[index]) // Only a hedge needs its result.
+		return nil
 	})
-	return err
 }
 
 // prefetchEvidence runs the evidence queries of default windows and of recent slices, so that requests scan no recent rows.
@@ -58,7 +72,7 @@ func (r reader) prefetchEvidence(ctx context.Context, record, previous *analysis
 			return err
 		})
 		if err == nil && len(batch.task.Services) > 0 {
-			_, err = evidencePrefetchStep.dispatchTask(ctx, r, batch.task, prefetchHedgeDelay)
+			err = r.prefetchOnReplicas(ctx, batch.task, evidencePrefetchStep, evidenceCopyStep)
 		}
 		if err != nil {
 			return err

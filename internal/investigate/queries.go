@@ -80,6 +80,15 @@ func (e *Engine) parseSelection(ctx context.Context, encodedRequest json.RawMess
 	return e.selections.GetOrCompute(ctx, xxh3.Hash128(encodedRequest), parse)
 }
 
+// buildQueryKey returns the key of reduceQuery without the margin.
+func (r reader) buildQueryKey(ctx context.Context, encodedRequest, encodedTask []byte) (_ querySelection, key readKey, _ error) {
+	selection, err := r.parseSelection(ctx, encodedRequest)
+	if key.request = xxh3.Hash128(encodedTask); err == nil {
+		key.rows[0], err = r.identifyRowsWithoutMargin(ctx, selection.signal, selection.services, selection.times)
+	}
+	return selection, key, err
+}
+
 // reduceQuery returns the encoded result of reduce for the rows of encodedRequest. encodedTask determines both.
 //
 // The query.AddReplicaMargin of a recent range gets points in every epoch, so only a result that depends on those has them
@@ -87,11 +96,11 @@ func (e *Engine) parseSelection(ctx context.Context, encodedRequest json.RawMess
 func (r reader) reduceQuery(
 	ctx context.Context, encodedRequest json.RawMessage, encodedTask []byte, reduce func(model.TimeRange, []query.Row) any,
 ) (cbor.RawMessage, error) {
-	selection, err := r.parseSelection(ctx, encodedRequest)
+	selection, key, err := r.buildQueryKey(ctx, encodedRequest, encodedTask)
 	if err != nil {
 		return nil, err
 	}
-	key, hasMargin := readKey{request: xxh3.Hash128(encodedTask)}, false
+	hasMargin := false
 	compute := func(ctx context.Context) (encoded cbor.RawMessage, _ int64, _ error) {
 		request, result := query.Request{}, &query.Result{}
 		err := request.UnmarshalJSON(encodedRequest)
@@ -103,9 +112,7 @@ func (r reader) reduceQuery(
 		}
 		return encoded, int64(cap(encoded)), err
 	}
-	if key.rows[0], err = r.identifyRowsWithoutMargin(ctx, selection.signal, selection.services, selection.times); err != nil {
-		return nil, err
-	} else if encoded, err := r.results.GetOrCompute(ctx, key, compute); err != nil || len(encoded) > 0 {
+	if encoded, err := r.results.GetOrCompute(ctx, key, compute); err != nil || len(encoded) > 0 {
 		return encoded, err
 	}
 	hasMargin = true

@@ -75,29 +75,32 @@ func TestProjectionsKeepTheirBytesAndEpisodesWhileEveryNodeIsKilled(t *testing.T
 			}
 			bodies, episode = append(bodies, body), result.Causes[0].Episode
 		}
-		// One of the nodes is the analyzer. The last repeats are 3 minutes after the pin, when only the pin keeps its epoch.
-		for index, killed := range cluster.Nodes {
-			killed.Kill()
-			killTime := time.Now()
-			time.Sleep(40 * time.Second)
-			survivor := cluster.Nodes[(index+1)%len(cluster.Nodes)]
-			fresh, body := investigateOnNode(t, cluster, survivor, client.InvestigationRequest{})
-			if !fresh.SearchedThrough.After(killTime) ||
-				!slices.ContainsFunc(fresh.Causes, func(cause client.Cause) bool { return cause.Episode == episode }) {
-				t.Errorf("without node=%d: result=%.2000s, expected a later tick with episode=%s", index, body, episode)
-			}
-			killed.Start()
-			cluster.WaitUntilHealthy()
-			time.Sleep(20 * time.Second)
-			for requestIndex, request := range requests {
-				result, body := investigateOnNode(t, cluster, killed, request)
-				if !bytes.Equal(body, bodies[requestIndex]) {
-					t.Errorf("restarted node=%d: result=%s, expected %s", index, body, bodies[requestIndex])
+		checkRepeats := func(member *simtest.Node) {
+			for index, request := range requests {
+				result, body := investigateOnNode(t, cluster, member, request)
+				if !bytes.Equal(body, bodies[index]) {
+					t.Errorf("node=%s: result=%s, expected %s", member.Name, body, bodies[index])
 				}
 				for _, evidence := range result.Causes[0].Evidence {
 					requireSuccess(t, cluster.Client.VerifyEvidence(t.Context(), evidence))
 				}
 			}
+		}
+		// One of the nodes is the analyzer. The last repeats are 3 minutes after the pin, when only the pin keeps its epoch.
+		for index, killed := range cluster.Nodes {
+			killed.Kill()
+			killTime, survivor := time.Now(), cluster.Nodes[(index+1)%len(cluster.Nodes)]
+			checkRepeats(survivor) // From the rows that the standbys have copied.
+			time.Sleep(40 * time.Second)
+			fresh, body := investigateOnNode(t, cluster, survivor, client.InvestigationRequest{})
+			if !fresh.SearchedThrough.After(killTime) ||
+				!slices.ContainsFunc(fresh.Causes, func(cause client.Cause) bool { return cause.Episode == episode }) {
+				t.Errorf("without node=%s: result=%.2000s, expected a later tick with episode=%s", killed.Name, body, episode)
+			}
+			killed.Start()
+			cluster.WaitUntilHealthy()
+			time.Sleep(20 * time.Second)
+			checkRepeats(killed)
 		}
 	})
 }
