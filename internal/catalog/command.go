@@ -80,6 +80,9 @@ type Result struct {
 	Error     *model.Error `cbor:",omitempty"`
 	Locations []Location   `cbor:",omitempty"` // Reserve: the locations with their copy IDs.
 	PinCount  int          `cbor:",omitempty"` // Pin: the number of pins created.
+	// PinEpoch and PinDelay are the Snapshot.Epoch and Snapshot.Delay of those, from model.Version070 on.
+	PinEpoch model.EpochNumber `cbor:",omitempty"`
+	PinDelay time.Duration     `cbor:",omitempty"`
 }
 
 // Cluster holds the settings that are fixed once the shards exist.

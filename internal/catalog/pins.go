@@ -69,17 +69,17 @@ func (c *contents) isPinned(tenant string, epoch model.EpochNumber) bool {
 }
 
 // pinEpoch creates as many of the requested pins as the quota permits.
-func (c *contents) pinEpoch(command *PinCommand) (pinCount int, err error) {
+func (c *contents) pinEpoch(command *PinCommand, result *Result) error {
 	epoch := c.getVisibleEpoch(command.Tenant)
 	if epoch == nil {
-		return 0, errNoEpoch
+		return errNoEpoch
 	}
 	heldCount := c.pins[command.Tenant].Count
-	pinCount = min(max(command.Count, 1), MaxPinBatchSize, command.MaxPins-heldCount)
+	pinCount := min(max(command.Count, 1), MaxPinBatchSize, command.MaxPins-heldCount)
 	// The logged commands of version 1 failed under disk pressure, and must do so when they are replayed.
 	hasPressure := func(node *Node) bool { return node.Up && node.Disk.Pressure }
 	if pinCount <= 0 || (c.ClusterVersion < model.Version030 && slices.ContainsFunc(c.listNodes(), hasPressure)) {
-		return 0, model.Errorf(model.CodeRateLimited,
+		return model.Errorf(model.CodeRateLimited,
 			"tenant=%q holds %d snapshots, and max_snapshots=%d; release one or wait for an expiry",
 			command.Tenant, heldCount, command.MaxPins)
 	}
@@ -87,9 +87,10 @@ func (c *contents) pinEpoch(command *PinCommand) (pinCount int, err error) {
 	if c.ClusterVersion >= model.Version060 {
 		requestTime = command.WallTime
 	}
+	delay := epoch.getDelay(c.getNewestEpoch(), requestTime)
 	c.addPins(command.Tenant, pinGroup{Epoch: epoch.Number, Lease: command.Lease}, pinBatch{
 		Index: c.Index, ExpiresAt: command.WallTime + int64(command.Lease), Live: 1<<pinCount - 1,
-		Delay: epoch.getDelay(c.getNewestEpoch(), requestTime),
+		Delay: delay,
 	})
 	if pins := c.pins[command.Tenant]; len(command.Creators) > 0 {
 		if pins.Creators == nil {
@@ -98,7 +99,10 @@ func (c *contents) pinEpoch(command *PinCommand) (pinCount int, err error) {
 		pins.Creators[c.Index] = command.Creators
 		c.pins[command.Tenant] = pins
 	}
-	return pinCount, nil
+	if result.PinCount = pinCount; c.ClusterVersion >= model.Version070 {
+		result.PinEpoch, result.PinDelay = epoch.Number, delay
+	}
+	return nil
 }
 
 // addPins appends batch to the tenant's last group if that expires with group, and else to group.

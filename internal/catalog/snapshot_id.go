@@ -107,6 +107,11 @@ func (s *State) GetSnapshot(tenant string, reference SnapshotReference) (Snapsho
 	return snapshot, nil
 }
 
+// FormatPinID returns the ID of a pin of the epoch of snapshot. s need not have applied that pin.
+func (s *State) FormatPinID(snapshot Snapshot, reference SnapshotReference) string {
+	return formatSnapshotID(s.GetCluster().Secret, snapshot.Tenant, reference, snapshot.Epoch)
+}
+
 func (r SnapshotReference) isOfOtherHistory(epoch *Epoch) bool {
 	return r.sealCheck != 0 && r.sealCheck != epoch.getSealCheck()
 }

@@ -263,7 +263,7 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 	case command.PublishAnalysis != nil:
 		err = c.publishAnalysis(command.PublishAnalysis)
 	case command.Pin != nil:
-		result.PinCount, err = c.pinEpoch(command.Pin)
+		err = c.pinEpoch(command.Pin, result)
 	case command.ExtendPin != nil:
 		err = c.extendPin(command.ExtendPin)
 	case command.Release != nil:

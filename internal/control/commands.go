@@ -14,10 +14,7 @@ import (
 func (c *catalogAccess) submit(ctx context.Context, command catalog.Command) (catalog.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	command.RequestID = rand.Uint64() | 1
-	command.AddCopyIDGap(c.state.GetClusterVersion())
-	result, err := invokeLeader[[]byte, catalog.Result](ctx, c, rpc.Control, methodPropose,
-		catalog.EncodeCommand(command))
+	result, err := c.proposeCommand(ctx, command)
 	if err == nil {
 		err = c.WaitForIndex(ctx, result.Index)
 	}
@@ -25,6 +22,13 @@ func (c *catalogAccess) submit(ctx context.Context, command catalog.Command) (ca
 		err = result.Error
 	}
 	return result, err
+}
+
+// proposeCommand returns once command has committed, which State can learn later. A refusal is in the result.
+func (c *catalogAccess) proposeCommand(ctx context.Context, command catalog.Command) (catalog.Result, error) {
+	command.RequestID = rand.Uint64() | 1
+	command.AddCopyIDGap(c.state.GetClusterVersion())
+	return invokeLeader[[]byte, catalog.Result](ctx, c, rpc.Control, methodPropose, catalog.EncodeCommand(command))
 }
 
 func (c *catalogAccess) commit(ctx context.Context, command catalog.Command) error {

@@ -24,10 +24,17 @@ const (
 
 // pinRequest is a call of Pin that waits for its batch.
 type pinRequest struct {
-	ctx       context.Context
-	done      chan struct{} // Closed once the following fields are set.
+	ctx  context.Context
+	done chan struct{} // Closed once the following fields are set.
+	pin  committedPin
+	err  error
+}
+
+// committedPin is a pin that the local State can still lack.
+type committedPin struct {
 	reference catalog.SnapshotReference
-	err       error
+	epoch     model.EpochNumber // See catalog.Result.PinEpoch.
+	delay     time.Duration
 }
 
 // pinQueue is the requests of one tenant that are not yet in a command.
@@ -78,9 +85,17 @@ func (c *snapshotService) runPinRound(tenant string, requests []*pinRequest) {
 
 // Pin leases the newest epoch, once that includes commitTokens. Concurrent calls share catalog commands.
 func (c *snapshotService) Pin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (catalog.Snapshot, error) {
+	pin, err := c.commitPin(ctx, tenant, commitTokens)
+	if err != nil {
+		return catalog.Snapshot{}, err
+	}
+	return c.resolvePin(ctx, tenant, pin.reference)
+}
+
+func (c *snapshotService) commitPin(ctx context.Context, tenant string, commitTokens []model.LogPosition) (committedPin, error) {
 	getEpoch := func() *catalog.Epoch { return c.state.GetVisibleEpoch(tenant) }
 	if err := c.waitForEpoch(ctx, commitTokens, getEpoch); err != nil {
-		return catalog.Snapshot{}, err
+		return committedPin{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
@@ -88,33 +103,37 @@ func (c *snapshotService) Pin(ctx context.Context, tenant string, commitTokens [
 	c.enqueuePins(tenant, request)
 	select {
 	case <-request.done:
+		return request.pin, request.err
 	case <-ctx.Done():
-		return catalog.Snapshot{}, model.Errorf(model.CodeUnavailable, "the catalog has not committed the pin: %v",
-			ctx.Err())
+		return committedPin{}, model.Errorf(model.CodeUnavailable, "the catalog has not committed the pin: %v", ctx.Err())
 	}
-	if request.err != nil {
-		return catalog.Snapshot{}, request.err
+}
+
+func (c *snapshotService) resolvePin(ctx context.Context, tenant string, reference catalog.SnapshotReference) (catalog.Snapshot, error) {
+	if err := c.WaitForIndex(ctx, reference.CatalogIndex); err != nil {
+		return catalog.Snapshot{}, err
 	}
-	return c.state.GetSnapshot(tenant, request.reference)
+	return c.state.GetSnapshot(tenant, reference)
 }
 
 // RunPinned is Pin without commit tokens, and calls read while the pin commits. read gets an unpinned snapshot of the
 // same epoch, whose ID resolves for as long as the pin's. If a seal precedes the pin, that call is canceled, and read is
-// called again with the pin. RunPinned returns the error or panic of its last call, and the pin also in that case.
+// called again with the pin. RunPinned returns the error or panic of its last call, and the pin's ID also in that case.
 func (c *snapshotService) RunPinned(
 	ctx context.Context, tenant string, read func(context.Context, catalog.Snapshot) error,
-) (pinned catalog.Snapshot, _ error) {
-	preview, previewErr := c.state.GetNewestSnapshot(tenant, c.clock.GetTime().UnixNano())
+) (pinID string, _ error) {
+	preview, err := c.state.GetNewestSnapshot(tenant, c.clock.GetTime().UnixNano())
 	previewContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var pin committedPin
 	var pinErr, readErr error
-	var isPreviewValid bool
+	hasPreview := err == nil && c.state.GetClusterVersion() >= model.Version070
+	isPreviewValid := func() bool {
+		return hasPreview && pinErr == nil && pin.epoch == preview.Epoch.Number && pin.delay == preview.Delay
+	}
 	var pinning sync.WaitGroup
 	pinning.Go(func() {
-		pinned, pinErr = c.Pin(admission.DetachSlot(ctx), tenant, nil)
-		isPreviewValid = pinErr == nil && previewErr == nil && pinned.Delay == preview.Delay &&
-			pinned.Epoch.Number == preview.Epoch.Number
-		if !isPreviewValid {
+		if pin, pinErr = c.commitPin(admission.DetachSlot(ctx), tenant, nil); !isPreviewValid() {
 			cancel()
 		}
 	})
@@ -122,16 +141,20 @@ func (c *snapshotService) RunPinned(
 		defer admission.RecoverPanic(&err)
 		return read(ctx, snapshot)
 	}
-	if previewErr == nil {
+	if hasPreview {
 		readErr = callRead(previewContext, preview)
 	}
 	if pinning.Wait(); pinErr != nil {
-		return catalog.Snapshot{}, pinErr
+		return "", pinErr
 	}
-	if !isPreviewValid {
-		readErr = callRead(ctx, pinned)
+	if isPreviewValid() {
+		return c.state.FormatPinID(preview, pin.reference), readErr
 	}
-	return pinned, readErr
+	pinned, err := c.resolvePin(ctx, tenant, pin.reference)
+	if err != nil {
+		return "", err
+	}
+	return pinned.ID, callRead(ctx, pinned)
 }
 
 // submitPins queues the requests beyond the tenant's quota again, so that the next command refuses them.
@@ -148,14 +171,19 @@ func (c *snapshotService) submitPins(tenant string, batch []*pinRequest) {
 			command.Creators = append(command.Creators, auth.GetKeyID(request.ctx))
 		}
 	}
-	result, err := c.submit(context.Background(), catalog.Command{Pin: &command})
+	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
+	defer cancel()
+	result, err := c.proposeCommand(ctx, catalog.Command{Pin: &command})
+	if err == nil && result.Error != nil {
+		err = result.Error
+	}
 	if err == nil {
 		c.enqueuePins(tenant, batch[result.PinCount:]...)
 		batch = batch[:result.PinCount]
 	}
 	for ordinal, request := range batch {
-		request.reference, request.err = catalog.SnapshotReference{CatalogIndex: result.Index, Ordinal: uint8(ordinal)},
-			err
+		reference := catalog.SnapshotReference{CatalogIndex: result.Index, Ordinal: uint8(ordinal)}
+		request.pin, request.err = committedPin{reference, result.PinEpoch, result.PinDelay}, err
 		close(request.done)
 	}
 }

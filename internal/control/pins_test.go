@@ -70,7 +70,7 @@ func TestRunPinnedEndsWithAReadOfThePinnedEpoch(t *testing.T) {
 			return 3
 		}
 		var reads []catalog.Snapshot
-		pinned, err := node.RunPinned(t.Context(), "tenant", func(ctx context.Context, snapshot catalog.Snapshot) error {
+		id, err := node.RunPinned(t.Context(), "tenant", func(ctx context.Context, snapshot catalog.Snapshot) error {
 			if reads = append(reads, snapshot); len(reads) == 1 {
 				if close(readStarted); sealsFirst {
 					<-ctx.Done()
@@ -79,15 +79,17 @@ func TestRunPinnedEndsWithAReadOfThePinnedEpoch(t *testing.T) {
 			return ctx.Err()
 		})
 		requireSuccess(t, err)
+		pinned, err := node.ResolveSnapshot(t.Context(), "tenant", id)
+		requireSuccess(t, err)
 		listed := node.State().ListSnapshots("tenant", catalog.SnapshotReference{}, 2)
-		if reads[len(reads)-1].Epoch != pinned.Epoch || listed[len(listed)-1].ID != pinned.ID || sealsFirst && len(reads) != 2 {
+		if reads[len(reads)-1].Epoch != pinned.Epoch || listed[len(listed)-1].ID != id || sealsFirst && len(reads) != 2 {
 			t.Errorf("seals_first=%t: reads=%v for pinned=%v", sealsFirst, reads, pinned)
 		}
 	}
 	node.options.GetMaxPins = func(string) int { return 3 }
-	pinned, err := node.RunPinned(t.Context(), "tenant", func(context.Context, catalog.Snapshot) error { panic("a bug") })
-	if err == nil || pinned.ID == "" {
-		t.Errorf("after a panic, RunPinned returned pinned=%v and error=%v, expected both", pinned, err)
+	id, err := node.RunPinned(t.Context(), "tenant", func(context.Context, catalog.Snapshot) error { panic("a bug") })
+	if err == nil || id == "" {
+		t.Errorf("after a panic, RunPinned returned id=%q and error=%v, expected both", id, err)
 	}
 	_, err = node.RunPinned(t.Context(), "tenant", func(context.Context, catalog.Snapshot) error { return nil })
 	if !model.HasCode(err, model.CodeRateLimited) {

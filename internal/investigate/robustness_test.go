@@ -45,11 +45,11 @@ type pinCounter struct {
 
 func (p *pinCounter) RunPinned(
 	ctx context.Context, _ string, read func(context.Context, catalog.Snapshot) error,
-) (pinned catalog.Snapshot, err error) {
+) (pinID string, err error) {
 	defer admission.RecoverPanic(&err)
 	p.pinCount++
-	pinned.ID = "pin"
-	return pinned, read(ctx, pinned)
+	pinID = "pin" // It is also the result after a panic.
+	return pinID, read(ctx, catalog.Snapshot{})
 }
 
 func (p *pinCounter) Release(context.Context, string, string) error {

@@ -27,7 +27,7 @@ const (
 
 // Snapshots is the part of control.Client that a Service uses.
 type Snapshots interface {
-	RunPinned(ctx context.Context, tenant string, read func(context.Context, catalog.Snapshot) error) (catalog.Snapshot, error)
+	RunPinned(ctx context.Context, tenant string, read func(context.Context, catalog.Snapshot) error) (pinID string, _ error)
 	Release(ctx context.Context, tenant, id string) error
 	resultstore.Snapshots
 }
@@ -125,16 +125,16 @@ func (s *Service) coordinateInvestigation(
 	if err := s.searches.checkRequest(tenant, request.Service); err != nil {
 		return nil, err
 	}
-	var ownPin catalog.Snapshot
+	var ownPinID string
 	defer func() {
-		if err != nil && ownPin.ID != "" {
-			s.releasePin(ctx, ownPin)
+		if err != nil && ownPinID != "" {
+			s.releasePin(ctx, tenant, ownPinID)
 		}
 	}()
 	defer admission.RecoverPanic(&err)
 	var startTime time.Time
 	result, err := runWithDeadline(ctx, &s.deadlines, tenant, receivedAt, func(ctx context.Context) (result *report.Result, err error) {
-		ownPin, err = s.runUnderSnapshot(ctx, tenant, request.Snapshot, func(ctx context.Context, snapshot catalog.Snapshot) (err error) {
+		ownPinID, err = s.runUnderSnapshot(ctx, tenant, request.Snapshot, func(ctx context.Context, snapshot catalog.Snapshot) (err error) {
 			endStep(ctx, "pin")
 			startTime = time.Now()
 			ctx, endTurn := s.searches.startTurn(ctx, tenant, request.Service)
@@ -150,7 +150,7 @@ func (s *Service) coordinateInvestigation(
 		return nil, err
 	}
 	endStep(ctx, "pin") // The part of its commit that the analysis has not overlapped.
-	encodedMessage, err = s.storeResult(ctx, tenant, result, cmp.Or(ownPin.ID, result.Snapshot), receivedAt)
+	encodedMessage, err = s.storeResult(ctx, tenant, result, cmp.Or(ownPinID, result.Snapshot), receivedAt)
 	endStep(ctx, "store")
 	s.durations.WithLabelValues(result.Verdict).Observe(time.Since(startTime).Seconds())
 	return encodedMessage, err
@@ -169,11 +169,11 @@ func (s *Service) storeResult(
 
 // releasePin ends the pin of a failed investigation, whose ID nobody learns. If that fails too, the lease ends it.
 // During overload, the response does not wait for the catalog.
-func (s *Service) releasePin(ctx context.Context, snapshot catalog.Snapshot) {
+func (s *Service) releasePin(ctx context.Context, tenant, id string) {
 	release := func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 		defer cancel()
-		_ = s.snapshots.Release(ctx, snapshot.Tenant, snapshot.ID)
+		_ = s.snapshots.Release(ctx, tenant, id)
 	}
 	if s.searches.getLoad().IsOverloaded() {
 		go release()
@@ -185,13 +185,13 @@ func (s *Service) releasePin(ctx context.Context, snapshot catalog.Snapshot) {
 // runUnderSnapshot calls read under the snapshot id. For an empty id, it is control.Client.RunPinned.
 func (s *Service) runUnderSnapshot(
 	ctx context.Context, tenant, id string, read func(context.Context, catalog.Snapshot) error,
-) (newPin catalog.Snapshot, _ error) {
+) (newPinID string, _ error) {
 	if id == "" {
 		return s.snapshots.RunPinned(ctx, tenant, read)
 	}
 	snapshot, err := s.snapshots.ResolveSnapshot(ctx, tenant, id)
 	if err := cmp.Or(err, snapshot.CheckRules(catalog.ReadInvestigation)); err != nil {
-		return catalog.Snapshot{}, err
+		return "", err
 	}
-	return catalog.Snapshot{}, read(ctx, snapshot)
+	return "", read(ctx, snapshot)
 }
