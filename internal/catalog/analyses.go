@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -45,6 +46,9 @@ type PublishAnalysisCommand struct {
 	Publisher model.NodeID
 }
 
+// CanHaveAnalysis is false for an internal tenant, whose records an erasure of the owning tenant would not end.
+func CanHaveAnalysis(tenant string) bool { return !strings.HasPrefix(tenant, "\x00") }
+
 // isFresh reports whether a is at most MaxAnalysisAge older than epoch.
 func (a *Analysis) isFresh(epoch *Epoch) bool {
 	analyzedEpoch := Epoch{SealedAt: a.SealedAt, LeaseTime: a.LeaseTime}
@@ -83,6 +87,9 @@ func (c *contents) isPublishable(number model.EpochNumber) bool {
 }
 
 func (c *contents) publishAnalysis(command *PublishAnalysisCommand) error {
+	if !CanHaveAnalysis(command.Tenant) {
+		return model.Errorf(model.CodeInvalidArgument, "tenant=%q is internal, and has no analysis", command.Tenant)
+	}
 	if !c.isPublishable(command.ID.Epoch) {
 		return model.Errorf(model.CodeConflict,
 			"the analyzed epoch=%d is not recent, or precedes an erasure, a restore or an upgrade", command.ID.Epoch)

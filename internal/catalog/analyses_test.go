@@ -87,6 +87,9 @@ func TestOnlyALaterTickOfARecentEpochIsPublished(t *testing.T) {
 	f.expectError(f.buildPublication(5), model.CodeConflict)
 	f.expectError(f.buildPublication(4), model.CodeConflict)
 	f.expectError(earlierEpoch, model.CodeConflict)
+	ofInternalTenant := f.buildPublication(5)
+	ofInternalTenant.PublishAnalysis.Tenant = RuleStateTenantPrefix + testTenant
+	f.expectError(ofInternalTenant, model.CodeInvalidArgument)
 	f.seal(MaxAnalysisAge)
 	f.expectTick("", 5)
 	f.seal(time.Second)

@@ -22,7 +22,7 @@ const (
 // WaitForTurn reports whether this node should analyze a tick of tenant. Every node calls it at the tick. It returns
 // true at once on the analyzer, and on a standby once the tick is overdue or the nodes before that are down.
 func (s *Store[Record]) WaitForTurn(ctx context.Context, tenant string, tick int64) bool {
-	for start := time.Now(); s.state.GetClusterVersion() >= model.Version070; {
+	for start := time.Now(); s.state.GetClusterVersion() >= model.Version070 && catalog.CanHaveAnalysis(tenant); {
 		rank := slices.Index(rankAnalyzers(s.state, tenant), s.options.Transport.Self().ID)
 		if rank < 0 || rank > standbyCount || s.state.HasAnalysisTick(tenant, tick) {
 			return false
