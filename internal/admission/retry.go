@@ -17,8 +17,9 @@ const (
 	retriesPerSecond   = 100
 	hedgeBurstCount    = 16
 	hedgesPerSecond    = 2
-	// The budget for HedgeOptions.IsCPUBound suffices for a quarter of the nodes being slow, also in a burst of reads.
-	tokensPerNodeCall, nodeHedgeBurstCount = 0.25, 64
+	// The budget for HedgeOptions.IsCPUBound suffices for a quarter of the nodes being slow. A burst of reads starts all its calls
+	// before the first hedge, so the capacity must hold their tokens.
+	tokensPerNodeCall, nodeHedgeBurstCount = 0.25, 512
 )
 
 // tokenBucket is full when it is created.

@@ -3,7 +3,9 @@ package coverage
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -85,18 +87,23 @@ type historyRequest struct {
 	KnownIndex uint64 // The caller has the table at this index.
 }
 
-func (s *Service) readReplicatedHistory(
-	ctx context.Context,
-	request historyRequest,
-) (history shard.History, err error) {
-	err = model.Errorf(model.CodeUnavailable, "no replica is known")
-	for _, peer := range s.listReplicas(request.Position.Shard) {
-		history, err = s.readPeerHistory(ctx, peer, request)
-		if err == nil || model.HasCode(err, model.CodeMoved) {
-			break
-		}
+// readReplicatedHistory prefers this node's replica, because a follower is usually asked in place of a slow leader. A follower
+// that has not applied the position within maxFollowerWait also asks the others.
+func (s *Service) readReplicatedHistory(ctx context.Context, request historyRequest) (shard.History, error) {
+	const maxFollowerWait = 50 * time.Millisecond
+	self, peers := s.options.Transport.Self(), s.listReplicas(request.Position.Shard)
+	if len(peers) == 0 {
+		return shard.History{}, model.Errorf(model.CodeUnavailable, "no replica is known")
 	}
-	return history, err
+	options := admission.HedgeOptions{
+		AttemptCount: len(peers), IsFinal: func(err error) bool { return model.HasCode(err, model.CodeMoved) },
+	}
+	if index := slices.Index(peers, self); index > 0 {
+		peers, options.Delay = slices.Insert(slices.Delete(peers, index, index+1), 0, self), maxFollowerWait
+	}
+	return admission.Hedge(ctx, options, func(ctx context.Context, attempt admission.Attempt) (shard.History, error) {
+		return s.readPeerHistory(ctx, peers[attempt.Index], request)
+	})
 }
 
 func (s *Service) readPeerHistory(ctx context.Context, peer model.Peer, request historyRequest) (shard.History, error) {

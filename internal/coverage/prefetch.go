@@ -20,8 +20,8 @@ import (
 
 const (
 	prefetchMethod = "coverage.prefetch.v1"
-	// minPrefetchedEntryCount limits prefetching, which calls every node twice a second, to tenants of about 1,000 instances.
-	minPrefetchedEntryCount = 128
+	// minPrefetchedEntryCount limits prefetching, which calls every node twice a second, to tenants of about 500 instances.
+	minPrefetchedEntryCount = 64
 	// An evaluator announces the requests for a partition once per demandInterval, which both then prefetch for demandLifetime.
 	demandInterval, demandLifetime = 10 * time.Second, time.Minute
 	// prefetchedViewCount is the number of views of a partition that stay cached without a request.

@@ -73,6 +73,7 @@ func TestFollowerAnswersForAStalledLeader(t *testing.T) {
 	cluster := newLargeServiceCluster(t)
 	evaluator := cluster.services[3] // It has no replica of shard 0, which has all streams.
 	cluster.findService(evaluator.listReplicas(0)[0]).options.Transport.Handle(changesMethod, blockUntilCanceled)
+	cluster.findService(evaluator.listReplicas(0)[0]).options.Transport.Handle(historyMethod, blockUntilCanceled)
 	epoch := newEpochState(cluster.sealEpoch(getTime(2200)))
 	view, err := evaluator.getPartition(t.Context(), &epoch, shard.GetPartition("ledger"))
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/totals"
@@ -129,11 +130,20 @@ func (x examination) computeEntries(
 
 // loadFindings returns the encoded findings of the services of task.
 func (x examination) loadFindings(r reader, ctx context.Context, task servicesTask) (findings [][]byte, _ error) { //nolint:revive // A remoteStep's run.
+	if task.isSmall() {
+		ctx = admission.WithoutQueueing(ctx)
+	}
 	lists, err := x.loadEntries(ctx, r, task)
 	for _, entry := range slices.Concat(lists...) {
 		findings = append(findings, entry.findings)
 	}
 	return findings, err
+}
+
+// isSmall reports whether the findings of t take a few milliseconds, which is less than the wait for a CPU slot in a burst.
+func (t *servicesTask) isSmall() bool {
+	const maxServiceCount, maxCellCount = 4, 256
+	return len(t.Partitions) == 0 && len(t.Services) <= maxServiceCount && t.Metric == "" && t.Layout.Grids.CountCells() <= maxCellCount
 }
 
 // findEntry returns the entry of service in sorted entries, or nil.

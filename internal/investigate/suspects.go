@@ -19,9 +19,6 @@ import (
 // maxSearchedSuspects limits those searches for one request.
 const maxSearchedSuspects = 4
 
-// maxUnqueuedServices is the number of services that the detectors examine in a few milliseconds.
-const maxUnqueuedServices = 4
-
 type suspect struct {
 	Service  string  `cbor:"1,keyasint"`
 	Evidence float64 `cbor:"2,keyasint"`
@@ -189,9 +186,6 @@ func (r reader) examineSuspects(ctx context.Context, task servicesTask) (suspect
 		if err != nil || len(task.Services) == 0 {
 			return suspects, err
 		}
-	}
-	if len(task.Services) <= maxUnqueuedServices {
-		ctx = admission.WithoutQueueing(ctx)
 	}
 	encodedFindings, err := detailStep.run(r, ctx, task)
 	if err != nil {
