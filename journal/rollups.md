@@ -27,7 +27,7 @@ Only the chosen ones were built, except where a figure is given.
 |---|---|---|
 | Where files live | Catalog entries with two copies anywhere: repair and retention come free, but each screen reads remote bytes. Pebble with a merge operator: it treats some disk errors as fatal, and derived data must never stop a node. | The owner's and the standby's own disks. The catalog knows nothing of them. |
 | Late spans and logs | Rebuild each affected minute from rows: a log delay of minutes, as in an incident, would keep the whole fleet invalid. | Additive segments in a log-structured list |
-| Feeding the replicas | Leaders push: needs delivery state. Pull each flush, and read the memtables on demand: every read calls every node. | Replicas pull each epoch. A leader summarizes it once for all. |
+| Feeding the replicas | Leaders push: needs delivery state. Pull each flush, and read the memtables on demand: every read calls every node. | Replicas pull each epoch. A leader summarizes it once for all. [Leaders now push](partials-before-the-cut.md). |
 | Counter increases | Sums with an identity hash, as before: unknown whenever a process restarts or a series appears, which is when they matter. A row for each series: 15 times the cells. | Replicas remember each series' newest point. A point out of order makes a gap. |
 | Old snapshots | Keep 14,400 deltas. Subtract: maxima have no inverse. | The views of the last 90 s, and a log of the times that each epoch changed |
 | Limits | Keep the most frequent keys: not associative, so results would depend on merges. The lowest hashes: loses a frequent template among unique ones. | A group that exceeds its limit folds whole. Counting groups, not keys, in the second level keeps that monotonic. |
