@@ -5,13 +5,12 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // maxPooledPeers limits the dependencies whose calls are summed, and maxPooledCallers the callers of each.
@@ -76,17 +75,30 @@ func (a *dependencyStage) examineDependency(ctx context.Context, suspect detect.
 	if err != nil || len(callers) == 0 {
 		return nil, err
 	}
-	request := rollup.Request{Grids: a.layout.Grids, Tables: summary.Operations}
+	task := servicesTask{Layout: a.layout, Argument: wire.Marshal(suspect.Name)}
 	for _, caller := range callers[:min(len(callers), maxPooledCallers)] {
-		request.Services = append(request.Services, caller.Service)
+		task.Services = append(task.Services, caller.Service)
 	}
-	var mutex sync.Mutex
+	encodedCallers, err := pooledCallsStep.runOnOwners(ctx, a.reader, task)
 	calls := detect.NewPooledCalls(a.scope.Timeline, suspect)
-	err = a.Rollups.Visit(ctx, a.snapshot, request, func(rollups *summary.Summary) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		calls.AddCaller(rollups)
-		return nil
-	})
+	for _, data := range encodedCallers {
+		err = cmp.Or(err, calls.AddCaller(data))
+	}
 	return calls.FindSymptom(func(service string) bool { return a.scope.Services[service] != nil }), err
+}
+
+var pooledCallsStep = remoteStep[[]byte]{"investigate.pooled_calls.1", reader.sumCallsToPeer}
+
+// sumCallsToPeer returns the result of detect.EncodeCaller for each service of task, whose Argument is the peer.
+func (r reader) sumCallsToPeer(ctx context.Context, task servicesTask) ([][]byte, error) {
+	var peer string
+	if err := wire.Unmarshal(task.Argument, &peer); err != nil {
+		return nil, err
+	}
+	if task.isSmall() {
+		ctx = admission.WithoutQueueing(ctx)
+	}
+	return mapRollups(ctx, r, task, summary.Operations, func(rollups *summary.Summary) []byte {
+		return detect.EncodeCaller(rollups, task.Layout.Grids.CountCells(), peer)
+	})
 }

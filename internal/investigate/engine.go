@@ -107,6 +107,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		screenStep.register(e)
 		detailStep.register(e)
 		boundsStep.register(e)
+		pooledCallsStep.register(e)
 		stopStep.register(e)
 		callerStep.register(e)
 		overviewStep.register(e)

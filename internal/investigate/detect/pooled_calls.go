@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/semconv"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // SuspectPeer is a peer whose calls have more Failures or Latency, which can be too few for a symptom of one caller.
@@ -40,19 +41,58 @@ func NewPooledCalls(timeline *changepoint.Timeline, suspect SuspectPeer) *Pooled
 	}
 }
 
-// AddCaller adds the table summary.Operations of rollups.
-func (p *PooledCalls) AddCaller(rollups *summary.Summary) {
-	cells := make([]summary.SpanCell, len(p.timeline.Cells))
-	for _, operation := range rollups.Operations {
-		for cell := 0; cell < len(cells) && operation.Role == semconv.RoleOutbound; cell++ {
-			if p.outboundCells[cell].Add(&operation.Cells[cell]); operation.Peer.Name == p.suspect.Name {
-				cells[cell].Add(&operation.Cells[cell])
-				p.peerCells[cell].Add(&operation.Cells[cell])
+// listSums returns the fields of cell in the order of their encoding.
+func listSums(cell *summary.SpanCell) []*int64 {
+	sums := []*int64{
+		&cell.Count, &cell.FailureCount, &cell.RejectionCount, &cell.LevelSum, &cell.DurationMicros, &cell.ExtraWeight,
+		&cell.SquaredLevelSum,
+	}
+	for octave := range cell.SlowCounts {
+		sums = append(sums, &cell.SlowCounts[octave])
+	}
+	return sums
+}
+
+// EncodeCaller returns the service of rollups, and for each of cellCount cells of its summary.Operations the sum of the calls
+// to peer and that of all calls.
+func EncodeCaller(rollups *summary.Summary, cellCount int, peer string) []byte {
+	data := wire.AppendBytes(nil, rollups.Service)
+	var peerCell, outboundCell summary.SpanCell
+	sums := append(listSums(&peerCell), listSums(&outboundCell)...)
+	for cell := range cellCount {
+		peerCell, outboundCell = summary.SpanCell{}, summary.SpanCell{}
+		for _, operation := range rollups.Operations {
+			if operation.Role != semconv.RoleOutbound {
+				continue
+			}
+			if outboundCell.Add(&operation.Cells[cell]); operation.Peer.Name == peer {
+				peerCell.Add(&operation.Cells[cell])
 			}
 		}
+		for _, sum := range sums {
+			data = wire.AppendUvarints(data, uint64(*sum))
+		}
 	}
-	p.cellsByCaller[rollups.Service] = cells
-	p.counts.AddOperations(rollups.Operations, p.suspect.Name)
+	return data
+}
+
+// AddCaller adds a result of EncodeCaller.
+func (p *PooledCalls) AddCaller(data []byte) error {
+	reader, cells := wire.NewReader(data), make([]summary.SpanCell, len(p.timeline.Cells))
+	p.cellsByCaller[reader.ReadString()] = cells
+	var peerCell, outboundCell summary.SpanCell
+	sums := append(listSums(&peerCell), listSums(&outboundCell)...)
+	for cell := range cells {
+		for _, sum := range sums {
+			*sum = int64(reader.ReadUvarint())
+		}
+		cells[cell] = peerCell
+		p.peerCells[cell].Add(&peerCell)
+		p.outboundCells[cell].Add(&outboundCell)
+		p.counts.Peer[cell] += float64(peerCell.Count)
+		p.counts.Other[cell] += float64(outboundCell.Count - peerCell.Count)
+	}
+	return reader.Err()
 }
 
 // FindSymptom returns the shift of all calls, however weak, as a symptom of the caller in scope that has most of it. It
