@@ -37,7 +37,7 @@ const (
 type projection struct {
 	*coverageStage
 	record   *analysis.Record
-	episodes []*analysis.Episode // Restricted to the scope.
+	episodes []*analysis.Restriction
 	// reportedWindows are those of the result.
 	reportedWindows callgraph.Windows
 }
@@ -171,7 +171,7 @@ func (p *projection) planEpisodes() []*report.CausePlan {
 }
 
 // findHealthyBaseline returns the part of the request's baseline before episode. It is empty if that is too short.
-func (p *projection) findHealthyBaseline(episode *analysis.Episode) model.TimeRange {
+func (p *projection) findHealthyBaseline(episode *analysis.Restriction) model.TimeRange {
 	baseline := p.windows.baseline
 	if !baseline.Overlaps(episode.Times) || !episode.Diagnosis.GetSymptom().HasOnset {
 		return baseline
@@ -229,20 +229,20 @@ func (p *projection) readConfirmedEvidence(ctx context.Context, plans []*report.
 
 // isConfirmed reports whether the rows of plan show the fault of episode: the current level is worse than that of the
 // request's baseline, which does not already have most of the change.
-func (p *projection) isConfirmed(episode *analysis.Episode, plan *report.CausePlan) bool {
-	const minRemainingShare = 0.5
+func (p *projection) isConfirmed(episode *analysis.Restriction, plan *report.CausePlan) bool {
+	const minShare = 0.5
 	figure, isKnown := plan.MeasureFault()
 	switch levels := episode.Levels; {
 	case !plan.IsCause():
 		return false
-	case !p.hasOwnWindows():
+	case !p.hasOwnWindows() && !episode.IsInferred:
 		return true
 	case !isKnown || levels == nil || plan.HasFixedWindows():
 		return false
 	default:
 		change := levels.Current - levels.Baseline
 		measuredShare, remainingShare := (figure.Current-figure.Baseline)/change, (levels.Current-figure.Baseline)/change
-		return measuredShare > 0 && max(measuredShare, remainingShare) >= minRemainingShare
+		return measuredShare >= minShare || measuredShare > 0 && remainingShare >= minShare && !episode.IsInferred
 	}
 }
 
@@ -256,6 +256,8 @@ func (p *projection) selectConfirmedPlans(plans []*report.CausePlan) (confirmed 
 		case p.isConfirmed(episode, plan):
 		case !p.isLargeScope():
 			return nil, reasonUnconfirmed
+		case episode.IsInferred:
+			continue
 		case plan.IsCause() && (!isKnown || episode.Levels == nil || plan.HasFixedWindows()):
 			p.notes = append(p.notes, fmt.Sprintf("The fault of %s could not be measured in both windows of the request.", service))
 		default:
@@ -315,7 +317,7 @@ func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.A
 
 // isMember reports whether a selected episode has a symptom of service.
 func (p *projection) isMember(service string) bool {
-	return slices.ContainsFunc(p.episodes, func(episode *analysis.Episode) bool { return episode.HasMember(service) })
+	return slices.ContainsFunc(p.episodes, func(episode *analysis.Restriction) bool { return episode.HasMember(service) })
 }
 
 // appendDistinct appends those of added that texts lacks.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
@@ -175,6 +177,30 @@ func TestASharedDependencyIsProjectedForEachOfItsCallers(t *testing.T) {
 		checkCauses(t, result, "redis dependency map[]")
 		if impact, path := result.Symptoms[0], result.Causes[0].Path; impact.Service != caller || !slices.Equal(path, []string{caller, "redis"}) {
 			t.Errorf("impact=%+v, path=%v, expected those of %s", impact, path, caller)
+		}
+	}
+}
+
+func TestACallerThatIsNoMemberGetsADependencyOnlyIfItsCallsShowTheFault(t *testing.T) {
+	callees := map[string][]string{"storefront": {"cart", "tax"}, "cart": {"inventory"}, "inventory": {"redis"}, "tax": {"redis"}}
+	for expected, slowCallers := range map[string][]string{"redis dependency map[]": {"inventory", "tax"}, "": {"inventory"}} {
+		fleet := testFleet{instrumentation: peerNames, window: 3 * time.Minute, callees: callees}
+		var caller string
+		fleet.applyFault = func(request *testRequest, _ *rand.Rand) {
+			if request.service == "redis" && slices.Contains(slowCallers, caller) {
+				request.addedMillis = 120
+			}
+			caller = request.service
+		}
+		fleet.generateRows()
+		f := newAnalyzedFleet(t, &fleet)
+		f.runTick(fleet.window)
+		diagnosis := f.record.Episodes[0].Diagnosis
+		diagnosis.Links = slices.DeleteFunc(diagnosis.Links, func(link localize.Link) bool { return link.Service == "tax" })
+		result := f.investigate(Request{Service: "tax"})
+		if checkCauses(t, result, expected); expected != "" &&
+			(result.SearchedThrough.IsZero() || !strings.Contains(result.Causes[0].Figures[0].Name, "tax calls to redis")) {
+			t.Errorf("result=%+v, expected a projection that measures the calls of tax", result)
 		}
 	}
 }

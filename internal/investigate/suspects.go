@@ -111,7 +111,7 @@ func (p *projection) listEndedSuspects() (suspects []suspect) {
 func (p *projection) hasCause(plan *report.CausePlan, others []*report.CausePlan) bool {
 	diagnosis := plan.GetDiagnosis()
 	return p.isMember(diagnosis.GetSymptom().Service) ||
-		slices.ContainsFunc(p.episodes, func(episode *analysis.Episode) bool { return episode.Diagnosis.Service == diagnosis.Service }) ||
+		slices.ContainsFunc(p.episodes, func(episode *analysis.Restriction) bool { return episode.Diagnosis.Service == diagnosis.Service }) ||
 		slices.ContainsFunc(others, func(other *report.CausePlan) bool { return other.GetDiagnosis().Service == diagnosis.Service })
 }
 

@@ -197,28 +197,3 @@ func listNamedServices(diagnosis *attribution.Diagnosis) map[string]bool {
 	}
 	return isNamed
 }
-
-// Restrict returns e as a request about scope sees it, without the members outside scope, or nil if it does not reach scope.
-// The records that show the fault itself can be outside scope, as those of another caller of a dependency are.
-func (e *Episode) Restrict(scope *localize.Scope) *Episode {
-	if scope.Root == "" {
-		return e
-	}
-	isOutside := func(symptom *detect.Symptom) bool { return scope.Services[symptom.Service] == nil }
-	restricted, diagnosis, candidate := *e, *e.Diagnosis, *e.Diagnosis.Candidate
-	restricted.Diagnosis, diagnosis.Candidate = &diagnosis, &candidate
-	candidate.Links = slices.DeleteFunc(slices.Clone(candidate.Links), func(link localize.Link) bool {
-		return isOutside(link.Symptom)
-	})
-	diagnosis.PossibleEffects = slices.DeleteFunc(slices.Clone(diagnosis.PossibleEffects), isOutside)
-	switch fault := e.Diagnosis.GetSymptom(); {
-	case len(candidate.Links) == 0:
-		return nil
-	case !isOutside(fault):
-	case candidate.IsProvisional() && !slices.Contains(scope.Graph.ListDownstream(scope.Root), candidate.Service):
-		return nil
-	case len(candidate.CallPaths) == 0:
-		candidate.Links = slices.Insert(candidate.Links, 0, localize.Link{Symptom: fault, Share: 1})
-	}
-	return &restricted
-}

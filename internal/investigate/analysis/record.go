@@ -181,13 +181,17 @@ func (r *Record) HasNewEpisode(previous *Record) bool {
 	})
 }
 
-// ListRoots returns up to maxCount values of a request's service whose scope has an ongoing episode: "", the members, and
-// then their callers.
+// ListRoots returns up to maxCount values of a request's service whose scope can have an ongoing episode: "", the members
+// and the causes, and then their callers.
 func (r *Record) ListRoots(maxCount int) []string {
 	var members []string
 	for _, episode := range r.Episodes {
-		for index := 0; index < len(episode.Diagnosis.Links) && !episode.HasEnded; index++ {
-			members = append(members, episode.Diagnosis.Links[index].Service)
+		if episode.HasEnded {
+			continue
+		}
+		members = append(members, episode.Diagnosis.Service)
+		for _, link := range episode.Diagnosis.Links {
+			members = append(members, link.Service)
 		}
 	}
 	roots := append([]string{""}, r.GetScope(r.Fleet, "").Graph.ListUpstream(members...)...)
