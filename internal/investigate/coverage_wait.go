@@ -31,13 +31,15 @@ func (s *Service) waitForCoverage(ctx context.Context, tenant string, request Re
 	}
 }
 
-// isReadyToAnalyze reports whether the sources in scope have covered the window. A projection also needs a record of a time
-// at which they no longer lagged.
+// isReadyToAnalyze reports whether the sources in scope have covered the window. A projection also needs a record of a
+// time at which they no longer lagged.
 func (a *coverageStage) isReadyToAnalyze(ctx context.Context) bool {
 	if p, _, _ := a.planProjection(ctx, a.request); p != nil {
-		return p.isCovered(ctx) && !slices.ContainsFunc(p.record.ClipCoverage(p.windows.current), func(entry coverage.Coverage) bool {
-			return entry.Status == coverage.StatusLagging && p.scope.Services[entry.Service] != nil && p.isStillDue(entry)
-		})
+		hasLagged := func(entry coverage.Coverage) bool {
+			isInScope := p.scope.Services[entry.Service] != nil
+			return isInScope && entry.Status == coverage.StatusLagging && p.isStillDue(entry)
+		}
+		return p.isCovered(ctx) && !slices.ContainsFunc(p.record.ClipCoverage(p.windows.current), hasLagged)
 	}
 	// Data that arrives can add services to the scope, so it is screened again once the known part is covered.
 	return (a.scope == nil || a.isCovered(ctx)) && a.screenScope(ctx) == nil && a.isCovered(ctx)

@@ -4,6 +4,10 @@
 // This package does all I/O. Its subpackages are the steps, in this order: detect (with changepoint), callgraph,
 // localize, attribution and report. resultstore keeps the results.
 //
+// A request is answered in one of two ways, which share the report. A search runs all steps. A projection measures the
+// episodes of the snapshot's record (package analysis), which package analyzer has published from a search of the
+// fleet.
+//
 // Invariants:
 //   - A result is a function of the snapshot and the request, on every node.
 //   - Every service is read on a coarse timeline, and those that have moved on a finer one. Raw records are read in

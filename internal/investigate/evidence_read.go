@@ -43,8 +43,8 @@ func (r reader) copyEvidence(ctx context.Context, task servicesTask) ([]struct{}
 	})
 }
 
-// copyRows caches the owner's rows for those of requests that this node lacks. It runs a query of metrics itself, because
-// the key of that depends on its execution.
+// copyRows caches the owner's rows for those of requests that this node lacks. It runs a query of metrics itself,
+// because the key of that depends on its execution.
 func (r reader) copyRows(ctx context.Context, service string, requests []json.RawMessage) error {
 	var missingKeys []readKey
 	var missingRequests []json.RawMessage
@@ -76,11 +76,12 @@ func (r reader) copyRows(ctx context.Context, service string, requests []json.Ra
 
 func (r reader) executeEvidence(ctx context.Context, task servicesTask) ([]serviceRows, error) {
 	results := make([]serviceRows, len(task.Services))
-	return results, admission.ForEach(ctx, len(results), readConcurrency, func(ctx context.Context, index int) (err error) {
+	err := admission.ForEach(ctx, len(results), readConcurrency, func(ctx context.Context, index int) (err error) {
 		results[index].Service = task.Services[index]
 		results[index].Rows, err = r.executeQueries(ctx, task.Queries[task.Services[index]])
 		return err
 	})
+	return results, err
 }
 
 // evidenceBatch is distinct evidence queries. The zero value is empty.
@@ -101,7 +102,8 @@ func (b *evidenceBatch) addQuery(q *report.Query) error {
 	key := string(encodedRequest)
 	if b.queriesByRequest[key] = append(b.queriesByRequest[key], q); len(b.queriesByRequest[key]) == 1 {
 		service := q.GetService()
-		if b.task.Queries[service] = append(b.task.Queries[service], encodedRequest); len(b.task.Queries[service]) == 1 {
+		b.task.Queries[service] = append(b.task.Queries[service], encodedRequest)
+		if len(b.task.Queries[service]) == 1 {
 			b.task.Services = append(b.task.Services, service)
 		}
 	}

@@ -18,14 +18,15 @@ import (
 const (
 	// maxPrefetchedRoots limits the services whose projections are prepared.
 	maxPrefetchedRoots = 256
-	// The slices that have ended within prefetchedAgeNanos can still get records. For a new episode, older ones are read too.
+	// The slices that have ended within prefetchedAgeNanos can still get records. For a new episode, older ones are
+	// read too.
 	prefetchedAgeNanos, firstPrefetchedAgeNanos = 90 * second, defaultCurrentNanos
 	// prefetchHedgeDelay is long, because the rows are needed on the owner.
 	prefetchHedgeDelay = 5 * time.Second
 )
 
-// Prefetch makes the owners of the rollups cache what the likely projections of record read of recent times. previous is the
-// record before, or nil. No result depends on it.
+// Prefetch makes the owners of the rollups cache what the likely projections of record read of recent times. previous
+// is the record before, or nil. No result depends on it.
 func (e *Engine) Prefetch(ctx context.Context, snapshot catalog.Snapshot, record, previous *analysis.Record) error {
 	r := reader{e, snapshot}
 	return admission.CallAll(ctx, func(ctx context.Context) error { return r.prefetchTotals(ctx, record) },
@@ -44,7 +45,9 @@ func (r reader) prefetchTotals(ctx context.Context, record *analysis.Record) err
 }
 
 // prefetchOnReplicas runs ownerStep on the owners of task, and then standbyStep on their standbys.
-func (r reader) prefetchOnReplicas(ctx context.Context, task servicesTask, ownerStep, standbyStep remoteStep[struct{}]) error {
+func (r reader) prefetchOnReplicas(
+	ctx context.Context, task servicesTask, ownerStep, standbyStep remoteStep[struct{}],
+) error {
 	if _, err := ownerStep.dispatchTask(ctx, r, task, prefetchHedgeDelay); err != nil || r.Transport == nil {
 		return err
 	}
@@ -56,7 +59,8 @@ func (r reader) prefetchOnReplicas(ctx context.Context, task servicesTask, owner
 	})
 }
 
-// prefetchEvidence runs the evidence queries of default windows and of recent slices, so that requests scan no recent rows.
+// prefetchEvidence runs the evidence queries of default windows and of recent slices, so that requests scan no recent
+// rows.
 func (r reader) prefetchEvidence(ctx context.Context, record, previous *analysis.Record) error {
 	ageNanos := prefetchedAgeNanos
 	if record.HasNewEpisode(previous) {
@@ -67,7 +71,8 @@ func (r reader) prefetchEvidence(ctx context.Context, record, previous *analysis
 	for _, window := range append([]report.Window{{}}, listRecentSlices(record.Current.End, ageNanos)...) {
 		err := admission.Run(ctx, func(ctx context.Context) (err error) {
 			for index := 0; index < len(roots) && err == nil; index++ {
-				err = cmp.Or(r.addProjectedQueries(&batch, record, Request{Service: roots[index], Current: window}), admission.Yield(ctx))
+				request := Request{Service: roots[index], Current: window}
+				err = cmp.Or(r.addProjectedQueries(&batch, record, request), admission.Yield(ctx))
 			}
 			return err
 		})
@@ -98,10 +103,12 @@ func (r reader) addProjectedQueries(batch *evidenceBatch, record *analysis.Recor
 	return err
 }
 
-// listRecentSlices returns the slices of up to 4 minutes that have ended within ageNanos before tickNanos, the latest first.
+// listRecentSlices returns the shared slices that have ended within ageNanos before tickNanos, the latest
+// first.
 func listRecentSlices(tickNanos, ageNanos int64) (windows []report.Window) {
-	for end := model.FloorTime(tickNanos, report.MinSliceNanos); end >= tickNanos-ageNanos; end -= report.MinSliceNanos {
-		for length := report.MinSliceNanos; length <= 4*minute && end%length == 0; length *= 2 {
+	latestEnd := model.FloorTime(tickNanos, report.MinSliceNanos)
+	for end := latestEnd; end >= tickNanos-ageNanos; end -= report.MinSliceNanos {
+		for length := report.MinSliceNanos; length <= report.MaxSharedSliceNanos && end%length == 0; length *= 2 {
 			windows = append(windows, report.NewWindow(model.TimeRange{Start: end - length, End: end}))
 		}
 	}

@@ -86,7 +86,9 @@ func (r reader) planProjection(ctx context.Context, request Request) (*projectio
 }
 
 // newProjection selects the windows, the scope and the episodes of request. It reads nothing.
-func (r reader) newProjection(record *analysis.Record, request Request) (_ *projection, reason searchReason, err error) {
+func (r reader) newProjection(
+	record *analysis.Record, request Request,
+) (_ *projection, reason searchReason, err error) {
 	p := &projection{coverageStage: &coverageStage{screenStage: newScreenStage(r, request)}, record: record}
 	if p.windows, p.notes, err = resolveWindows(request, record.Current); err != nil {
 		return nil, "", err
@@ -109,7 +111,8 @@ func (r reader) newProjection(record *analysis.Record, request Request) (_ *proj
 	return p, "", nil
 }
 
-// hasObservedWindows reports whether the ticks have searched most of the current window, which follows a retained baseline.
+// hasObservedWindows reports whether the ticks have searched most of the current window, which follows a retained
+// baseline.
 func (p *projection) hasObservedWindows() bool {
 	current, baseline := p.windows.current, p.windows.baseline
 	observed := current.Intersect(model.TimeRange{Start: p.record.ObservedFromNanos, End: p.record.Current.End})
@@ -136,8 +139,8 @@ func (p *projection) selectEpisodes() {
 	}
 }
 
-// canProjectHealth reports whether the record can stand for a search that would find no cause. That of a smaller scope has
-// a lower threshold, and is cheap. While history is being loaded, the record can lack whole services.
+// canProjectHealth reports whether the record can stand for a search that would find no cause. That of a smaller scope
+// has a lower threshold, and is cheap. While history is being loaded, the record can lack whole services.
 func (p *projection) canProjectHealth() bool {
 	return p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil && p.isInRecordWindow() &&
 		!slices.ContainsFunc(p.record.Coverage, func(entry coverage.Coverage) bool { return entry.HasRecentRecording })
@@ -152,9 +155,11 @@ func (p *projection) isLargeScope() bool { return len(p.scope.Services) > smallS
 // planEpisode returns the evidence queries of the episode at rank.
 func (p *projection) planEpisode(rank int, readsWholeWindows bool) *report.CausePlan {
 	episode, options := p.episodes[rank], p.getPlanOptions(p.reportedWindows)
+	isLargeFleet := len(p.record.Fleet.Services) > smallScopeSize
 	options.Projection = &report.Projection{
 		Baseline: p.findHealthyBaseline(episode), TickNanos: p.record.Current.End,
-		ReadsWholeWindows: readsWholeWindows, ExtrapolatesCounts: len(p.record.Fleet.Services) > smallScopeSize,
+		ReadsWholeWindows: readsWholeWindows,
+		SettlesCounts:     isLargeFleet, SlicesCounts: isLargeFleet && !p.request.Current.IsZero(),
 	}
 	scope := p.record.GetScope(episode.Findings, p.request.Service)
 	plan := report.PlanCause(scope, episode.Diagnosis, options, rank < detailedCauseCount)
@@ -212,7 +217,8 @@ func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searc
 	return result, "", err
 }
 
-// readConfirmedEvidence runs the queries of plans, and replaces each plan whose slices are too sparse to show its fault.
+// readConfirmedEvidence runs the queries of plans, and replaces each plan whose slices are too sparse to show its
+// fault.
 func (p *projection) readConfirmedEvidence(ctx context.Context, plans []*report.CausePlan) error {
 	if err := p.runEvidence(ctx, plans); err != nil {
 		return err
@@ -241,7 +247,8 @@ func (p *projection) isConfirmed(episode *analysis.Restriction, plan *report.Cau
 		return false
 	default:
 		change := levels.Current - levels.Baseline
-		measuredShare, remainingShare := (figure.Current-figure.Baseline)/change, (levels.Current-figure.Baseline)/change
+		measuredShare := (figure.Current - figure.Baseline) / change
+		remainingShare := (levels.Current - figure.Baseline) / change
 		return measuredShare >= minShare || measuredShare > 0 && remainingShare >= minShare && !episode.IsInferred
 	}
 }
@@ -259,22 +266,24 @@ func (p *projection) selectConfirmedPlans(plans []*report.CausePlan) (confirmed 
 		case episode.IsInferred:
 			continue
 		case plan.IsCause() && (!isKnown || episode.Levels == nil || plan.HasFixedWindows()):
-			p.notes = append(p.notes, fmt.Sprintf("The fault of %s could not be measured in both windows of the request.", service))
+			p.notes = append(p.notes, "The fault of "+service+" could not be measured in both requested windows.")
 		default:
-			p.notes = append(p.notes, fmt.Sprintf("%[1]s has degraded at %[2]s, but the windows of the request do not differ "+
-				"by that. A request about %[1]s would decide.", service, report.FormatClock(episode.Times.Start)))
+			p.notes = append(p.notes, fmt.Sprintf("%[1]s has degraded at %[2]s, but the windows of the request "+
+				"do not differ by that. A request about %[1]s would decide.",
+				service, report.FormatClock(episode.Times.Start)))
 			continue
 		}
 		if p.findHealthyBaseline(episode) != p.windows.baseline {
-			p.notes = append(p.notes, fmt.Sprintf("The fault of %s began before the end of the baseline, so it is compared "+
-				"with the time before its onset.", episode.Diagnosis.Service))
+			p.notes = append(p.notes, fmt.Sprintf("The fault of %s began before the end of the baseline, so it is "+
+				"compared with the time before its onset.", episode.Diagnosis.Service))
 		}
 		confirmed = append(confirmed, plan)
 	}
 	return confirmed, ""
 }
 
-// projectCoverage sets p.coverage. That of the fleet is the record's, if it has the window: other records were not searched.
+// projectCoverage sets p.coverage. That of the fleet is the record's, if it has the window: other records were not
+// searched.
 func (p *projection) projectCoverage(ctx context.Context) error {
 	if p.isFleetWide && p.isInRecordWindow() {
 		p.coverage = p.record.ClipCoverage(p.windows.current)
@@ -295,7 +304,8 @@ func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.A
 		p.notes = appendDistinct(p.notes, record.SharedNotes)
 	}
 	if !p.request.Current.IsZero() && p.windows.current.End > record.Current.End {
-		p.notes = append(p.notes, "Faults that began after "+report.FormatClock(record.Current.End)+" were not searched.")
+		tickText := report.FormatClock(record.Current.End)
+		p.notes = append(p.notes, "Faults that began after "+tickText+" were not searched.")
 	}
 	selectSymptoms := func(symptoms []*detect.Symptom) []*detect.Symptom {
 		return slices.DeleteFunc(slices.Clone(symptoms), func(symptom *detect.Symptom) bool {
@@ -317,7 +327,9 @@ func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.A
 
 // isMember reports whether a selected episode has a symptom of service.
 func (p *projection) isMember(service string) bool {
-	return slices.ContainsFunc(p.episodes, func(episode *analysis.Restriction) bool { return episode.HasMember(service) })
+	return slices.ContainsFunc(p.episodes, func(episode *analysis.Restriction) bool {
+		return episode.HasMember(service)
+	})
 }
 
 // appendDistinct appends those of added that texts lacks.

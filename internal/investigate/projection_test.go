@@ -68,7 +68,10 @@ func (f *analyzedFleet) investigate(request Request) *report.Result {
 
 func (f *analyzedFleet) project(request Request) *report.Result {
 	f.t.Helper()
-	if result, reason, err := (reader{f.engine, f.getSnapshot()}).projectRequest(f.t.Context(), request); result == nil {
+	if result, reason, err := (reader{f.engine, f.getSnapshot()}).projectRequest(
+		f.t.Context(),
+		request,
+	); result == nil {
 		f.t.Fatalf("request=%+v is no projection: reason=%s, err=%v", request, reason, err)
 	}
 	return f.investigate(request)
@@ -99,9 +102,10 @@ func (f *analyzedFleet) checkEvidence(result *report.Result) {
 				f.t.Fatal(err)
 			}
 			replayed, err := f.engine.Queries.Execute(f.t.Context(), f.getSnapshot(), request)
-			if err != nil || !slices.EqualFunc(replayed.Rows, evidence.Rows, func(row query.Row, expected json.RawMessage) bool {
-				return string(row.JSON) == string(expected)
-			}) {
+			if err != nil ||
+				!slices.EqualFunc(replayed.Rows, evidence.Rows, func(row query.Row, expected json.RawMessage) bool {
+					return string(row.JSON) == string(expected)
+				}) {
 				f.t.Errorf("query=%s does not replay: err=%v", evidence.Query, err)
 			}
 			times := model.TimeRange{Start: int64(request.Start), End: int64(request.End)}
@@ -110,9 +114,15 @@ func (f *analyzedFleet) checkEvidence(result *report.Result) {
 			} else if request.Signal == model.Metrics { // An increase needs the preceding point.
 				times.Start = times.End - 1
 			}
-			for suffix, window := range map[string]report.Window{"in the baseline.": result.Baseline, "during the anomaly.": result.Current} {
+			windows := map[string]report.Window{"in the baseline.": result.Baseline, "the anomaly.": result.Current}
+			for suffix, window := range windows {
 				if strings.HasSuffix(evidence.Summary, suffix) && times.Intersect(report.GetTimes(window)) != times {
-					f.t.Errorf("summary=%q has query=%s, expected a part of window=%v", evidence.Summary, evidence.Query, window)
+					f.t.Errorf(
+						"summary=%q has query=%s, expected a part of window=%v",
+						evidence.Summary,
+						evidence.Query,
+						window,
+					)
 				}
 			}
 		}
@@ -132,7 +142,13 @@ func TestProjectionsNameTheCauseWithEvidenceOfTheirOwnWindows(t *testing.T) {
 			fleet.generateRows()
 			f := newAnalyzedFleet(t, &fleet)
 			f.runTick(fleet.window)
-			current, baseline := f.getWindow(131*time.Second, 217*time.Second), f.getWindow(-230*time.Second, -141*time.Second)
+			current, baseline := f.getWindow(
+				131*time.Second,
+				217*time.Second,
+			), f.getWindow(
+				-230*time.Second,
+				-141*time.Second,
+			)
 			for _, request := range []Request{
 				{}, {Service: "storefront"}, {Current: current}, {Current: current, Baseline: baseline},
 				{Service: "storefront", Current: current, Baseline: baseline},
@@ -140,7 +156,11 @@ func TestProjectionsNameTheCauseWithEvidenceOfTheirOwnWindows(t *testing.T) {
 				result := f.project(request)
 				checkCauses(t, result, testCase.expected)
 				if result.SearchedThrough.UnixNano() != f.record.Current.End || result.Causes[0].Episode == "" {
-					t.Errorf("searched_through=%s, episode=%q, expected the tick and an ID", result.SearchedThrough, result.Causes[0].Episode)
+					t.Errorf(
+						"searched_through=%s, episode=%q, expected the tick and an ID",
+						result.SearchedThrough,
+						result.Causes[0].Episode,
+					)
 				}
 				if !request.Baseline.IsZero() {
 					f.checkEvidence(result)
@@ -165,25 +185,45 @@ func TestAProjectionHasOnlyTheEpisodesOfItsScope(t *testing.T) {
 }
 
 func TestASharedDependencyIsProjectedForEachOfItsCallers(t *testing.T) {
-	callees := map[string][]string{"storefront": {"cart", "tax"}, "cart": {"inventory"}, "inventory": {"redis"}, "tax": {"redis"}}
-	fleet := testFleet{instrumentation: peerNames, window: 3 * time.Minute, callees: callees, applyFault: delayWhen(isService("redis"))}
+	callees := map[string][]string{
+		"storefront": {"cart", "tax"},
+		"cart":       {"inventory"},
+		"inventory":  {"redis"},
+		"tax":        {"redis"},
+	}
+	fleet := testFleet{
+		instrumentation: peerNames,
+		window:          3 * time.Minute,
+		callees:         callees,
+		applyFault:      delayWhen(isService("redis")),
+	}
 	fleet.generateRows()
 	f := newAnalyzedFleet(t, &fleet)
 	f.runTick(fleet.window)
 	for _, caller := range []string{"inventory", "tax"} {
 		result := f.project(Request{
-			Service: caller, Current: f.getWindow(time.Minute, 150*time.Second), Baseline: f.getWindow(-150*time.Second, -time.Minute),
+			Service:  caller,
+			Current:  f.getWindow(time.Minute, 150*time.Second),
+			Baseline: f.getWindow(-150*time.Second, -time.Minute),
 		})
 		checkCauses(t, result, "redis dependency map[]")
-		if impact, path := result.Symptoms[0], result.Causes[0].Path; impact.Service != caller || !slices.Equal(path, []string{caller, "redis"}) {
+		if impact, path := result.Symptoms[0], result.Causes[0].Path; impact.Service != caller ||
+			!slices.Equal(path, []string{caller, "redis"}) {
 			t.Errorf("impact=%+v, path=%v, expected those of %s", impact, path, caller)
 		}
 	}
 }
 
 func TestACallerThatIsNoMemberGetsADependencyOnlyIfItsCallsShowTheFault(t *testing.T) {
-	callees := map[string][]string{"storefront": {"cart", "tax"}, "cart": {"inventory"}, "inventory": {"redis"}, "tax": {"redis"}}
-	for expected, slowCallers := range map[string][]string{"redis dependency map[]": {"inventory", "tax"}, "": {"inventory"}} {
+	callees := map[string][]string{
+		"storefront": {"cart", "tax"},
+		"cart":       {"inventory"},
+		"inventory":  {"redis"},
+		"tax":        {"redis"},
+	}
+	for expected, slowCallers := range map[string][]string{
+		"redis dependency map[]": {"inventory", "tax"}, "": {"inventory"},
+	} {
 		fleet := testFleet{instrumentation: peerNames, window: 3 * time.Minute, callees: callees}
 		var caller string
 		fleet.applyFault = func(request *testRequest, _ *rand.Rand) {
@@ -196,10 +236,14 @@ func TestACallerThatIsNoMemberGetsADependencyOnlyIfItsCallsShowTheFault(t *testi
 		f := newAnalyzedFleet(t, &fleet)
 		f.runTick(fleet.window)
 		diagnosis := f.record.Episodes[0].Diagnosis
-		diagnosis.Links = slices.DeleteFunc(diagnosis.Links, func(link localize.Link) bool { return link.Service == "tax" })
+		diagnosis.Links = slices.DeleteFunc(
+			diagnosis.Links,
+			func(link localize.Link) bool { return link.Service == "tax" },
+		)
 		result := f.investigate(Request{Service: "tax"})
 		if checkCauses(t, result, expected); expected != "" &&
-			(result.SearchedThrough.IsZero() || !strings.Contains(result.Causes[0].Figures[0].Name, "tax calls to redis")) {
+			(result.SearchedThrough.IsZero() ||
+				!strings.Contains(result.Causes[0].Figures[0].Name, "tax calls to redis")) {
 			t.Errorf("result=%+v, expected a projection that measures the calls of tax", result)
 		}
 	}
@@ -222,7 +266,8 @@ func TestAHealthyFleetIsProjectedWithItsLimits(t *testing.T) {
 func TestALargeFleetWithoutAnEpisodeIsComparedWithTheRequestsWindows(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: 6 * time.Minute}
 	fleet.applyJob = func(request *testRequest, sinceOnset time.Duration) {
-		request.isError = request.isError || request.service == "tax" && sinceOnset >= 100*time.Second && sinceOnset < 140*time.Second
+		request.isError = request.isError ||
+			request.service == "tax" && sinceOnset >= 100*time.Second && sinceOnset < 140*time.Second
 	}
 	fleet.generateRows()
 	fleet.addQuietServices()
@@ -230,7 +275,11 @@ func TestALargeFleetWithoutAnEpisodeIsComparedWithTheRequestsWindows(t *testing.
 	f.runTick(fleet.window)
 	baseline, healthy := f.getWindow(-5*time.Minute, -3*time.Minute), f.getWindow(4*time.Minute, 350*time.Second)
 	checkCauses(t, f.project(Request{Current: healthy, Baseline: baseline}), "")
-	checkCauses(t, f.project(Request{Current: f.getWindow(80*time.Second, 3*time.Minute), Baseline: baseline}), "tax service map[]")
+	checkCauses(
+		t,
+		f.project(Request{Current: f.getWindow(80*time.Second, 3*time.Minute), Baseline: baseline}),
+		"tax service map[]",
+	)
 	result := f.investigate(Request{Current: healthy, Baseline: f.getWindow(-3*time.Hour, -2*time.Hour)})
 	if result.Verdict != report.VerdictInconclusive {
 		t.Errorf("verdict=%s for a baseline without records, expected inconclusive", result.Verdict)
@@ -244,7 +293,9 @@ func TestATickEndsWhereMostSendersHaveDelivered(t *testing.T) {
 	fleet.addQuietServices()
 	f := newAnalyzedFleet(t, &fleet)
 	for laggingCount, expectedEnd := range map[int]int64{1: fleet.getEnd() + 2*minute, 5: fleet.getEnd()} {
-		f.engine.GetCoverage = func(context.Context, catalog.Snapshot, []string, model.TimeRange) (entries []coverage.Coverage, _ error) {
+		f.engine.GetCoverage = func(
+			context.Context, catalog.Snapshot, []string, model.TimeRange,
+		) (entries []coverage.Coverage, _ error) {
 			for index := range 2 * smallScopeSize {
 				entries = append(entries, coverage.Coverage{
 					Service: fmt.Sprint("quiet-", index), Signal: model.Logs, Status: coverage.StatusLagging,
@@ -254,12 +305,26 @@ func TestATickEndsWhereMostSendersHaveDelivered(t *testing.T) {
 			return entries, nil
 		}
 		tick := model.FloorTime(fleet.getEnd()+2*minute, 10*second)
-		if end, err := (reader{f.engine, f.getSnapshot()}).findDeliveredEnd(t.Context(), tick, nil); end != model.FloorTime(expectedEnd, 10*second) {
+		if end, err := (reader{f.engine, f.getSnapshot()}).findDeliveredEnd(
+			t.Context(),
+			tick,
+			nil,
+		); end != model.FloorTime(
+			expectedEnd,
+			10*second,
+		) {
 			t.Fatalf("lagging_count=%d of 6: end=%d, err=%v, expected %d", laggingCount, end, err, expectedEnd)
 		} else if end < tick {
 			f.runTick(fleet.window + 2*time.Minute)
 			result := f.project(Request{Service: "tax"})
-			if checkCauses(t, result, "rates-api dependency map[]"); !strings.Contains(strings.Join(result.Gaps, " "), "Most senders are late") {
+			if checkCauses(
+				t,
+				result,
+				"rates-api dependency map[]",
+			); !strings.Contains(
+				strings.Join(result.Gaps, " "),
+				"Most senders are late",
+			) {
 				t.Errorf("gaps=%q do not state the delay", result.Gaps)
 			}
 		}
@@ -321,7 +386,11 @@ func TestARegressionThatOnlyTheBaselineShowsIsFoundBesideAnEpisode(t *testing.T)
 			f.runTick(fleet.window)
 			checkCauses(t, f.project(Request{}), "inventory service map[]")
 			result := f.investigate(Request{
-				Current: f.getWindow(3*time.Minute, 6*time.Minute), Baseline: f.getWindow(-week-4*time.Minute, -week-time.Minute),
+				Current: f.getWindow(
+					3*time.Minute,
+					6*time.Minute,
+				),
+				Baseline: f.getWindow(-week-4*time.Minute, -week-time.Minute),
 			})
 			checkCauses(t, result, "inventory service map[]; tax service map[]")
 			if result.SearchedThrough.IsZero() == isLarge {
@@ -338,7 +407,9 @@ func TestABaselineInsideTheEpisodeGivesItsCauseAndAGap(t *testing.T) {
 	f := newAnalyzedFleet(t, &fleet)
 	f.runTick(fleet.window)
 	result := f.project(Request{
-		Service: "tax", Baseline: f.getWindow(time.Minute, 2*time.Minute), Current: f.getWindow(2*time.Minute, 3*time.Minute),
+		Service:  "tax",
+		Baseline: f.getWindow(time.Minute, 2*time.Minute),
+		Current:  f.getWindow(2*time.Minute, 3*time.Minute),
 	})
 	checkCauses(t, result, "rates-api dependency map[]")
 	if !strings.Contains(strings.Join(result.Gaps, " "), "began before the end of the baseline") {
@@ -357,18 +428,26 @@ func TestAnEpisodeKeepsItsIDAndStaysAfterItsEnd(t *testing.T) {
 	id := f.record.Episodes[0].ID
 	for _, minutes := range []time.Duration{2, 4, 7, 10} {
 		f.runTick(minutes * time.Minute)
-		if episodes := f.record.Episodes; len(episodes) != 1 || episodes[0].ID != id || episodes[0].HasEnded != (minutes > 2) {
+		if episodes := f.record.Episodes; len(episodes) != 1 || episodes[0].ID != id ||
+			episodes[0].HasEnded != (minutes > 2) {
 			t.Fatalf("after minutes=%d: episodes=%+v, expected one with id=%s", minutes, episodes, id)
 		}
 	}
 	checkCauses(t, f.investigate(Request{}), "")
 	result := f.project(Request{
-		Service: "storefront", Current: f.getWindow(20*time.Second, 110*time.Second), Baseline: f.getWindow(-5*time.Minute, -3*time.Minute),
+		Service:  "storefront",
+		Current:  f.getWindow(20*time.Second, 110*time.Second),
+		Baseline: f.getWindow(-5*time.Minute, -3*time.Minute),
 	})
 	checkCauses(t, result, "tax service map[]")
 	f.checkEvidence(result)
 	if result.Causes[0].Episode != id || result.Symptoms[0].Ongoing {
-		t.Errorf("episode=%s, ongoing=%t, expected the ended episode=%s", result.Causes[0].Episode, result.Symptoms[0].Ongoing, id)
+		t.Errorf(
+			"episode=%s, ongoing=%t, expected the ended episode=%s",
+			result.Causes[0].Episode,
+			result.Symptoms[0].Ongoing,
+			id,
+		)
 	}
 }
 
@@ -381,7 +460,10 @@ func TestAKnownEpisodeNeedsLessEvidenceThanTheFleetsThreshold(t *testing.T) {
 	r, previous := reader{f.engine, f.getSnapshot()}, f.record
 	end := getDefaultEnd(r.snapshot.Epoch.SealedAt)
 	// The search of the fleet has found nothing.
-	content := &analysis.Content{Current: model.TimeRange{Start: end - defaultCurrentNanos, End: end}, Fleet: previous.Fleet}
+	content := &analysis.Content{
+		Current: model.TimeRange{Start: end - defaultCurrentNanos, End: end},
+		Fleet:   previous.Fleet,
+	}
 	content.Callees = previous.Callees
 	retests, err := r.retestEpisodes(t.Context(), content.ListMissingEpisodes(previous), end)
 	if err != nil {
@@ -408,14 +490,30 @@ func TestPrefetchEvidenceReadsTheCurrentRowsOfLaterProjections(t *testing.T) {
 	}
 	for _, root := range []string{"", "storefront", "cart", "tax"} {
 		for start := 41 * time.Second; start < 160*time.Second; start += 13 * time.Second {
-			p, _, _ := reader{f.engine, f.getSnapshot()}.newProjection(f.record, Request{Service: root, Current: f.getWindow(start, start+75*time.Second)})
+			p, _, _ := reader{
+				f.engine,
+				f.getSnapshot(),
+			}.newProjection(
+				f.record,
+				Request{Service: root, Current: f.getWindow(start, start+75*time.Second)},
+			)
 			plans := p.planEpisodes()
 			for _, plan := range plans { // In a cluster, the rollups answer these.
 				plan.Queries = slices.DeleteFunc(plan.Queries, func(q *report.Query) bool { return q.IsOfWholeWindow })
 			}
 			missCount := f.engine.results.GetStatistics().MissCount
-			if err := p.runEvidence(t.Context(), plans); err != nil || f.engine.results.GetStatistics().MissCount != missCount {
-				t.Errorf("root=%q, start=%s: err=%v, miss_count=%d, expected none", root, start, err, f.engine.results.GetStatistics().MissCount-missCount)
+			if err := p.runEvidence(
+				t.Context(),
+				plans,
+			); err != nil ||
+				f.engine.results.GetStatistics().MissCount != missCount {
+				t.Errorf(
+					"root=%q, start=%s: err=%v, miss_count=%d, expected none",
+					root,
+					start,
+					err,
+					f.engine.results.GetStatistics().MissCount-missCount,
+				)
 			}
 		}
 	}

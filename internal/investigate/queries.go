@@ -81,7 +81,9 @@ func (e *Engine) parseSelection(ctx context.Context, encodedRequest json.RawMess
 }
 
 // buildQueryKey returns the key of reduceQuery without the margin.
-func (r reader) buildQueryKey(ctx context.Context, encodedRequest, encodedTask []byte) (_ querySelection, key readKey, _ error) {
+func (r reader) buildQueryKey(
+	ctx context.Context, encodedRequest, encodedTask []byte,
+) (_ querySelection, key readKey, _ error) {
 	selection, err := r.parseSelection(ctx, encodedRequest)
 	if key.request = xxh3.Hash128(encodedTask); err == nil {
 		key.rows[0], err = r.identifyRowsWithoutMargin(ctx, selection.signal, selection.services, selection.times)
@@ -91,8 +93,8 @@ func (r reader) buildQueryKey(ctx context.Context, encodedRequest, encodedTask [
 
 // reduceQuery returns the encoded result of reduce for the rows of encodedRequest. encodedTask determines both.
 //
-// The query.AddReplicaMargin of a recent range gets points in every epoch, so only a result that depends on those has them
-// in its key. Its key without them then has an empty value.
+// The query.AddReplicaMargin of a recent range gets points in every epoch, so only a result that depends on those has
+// them in its key. Its key without them then has an empty value.
 func (r reader) reduceQuery(
 	ctx context.Context, encodedRequest json.RawMessage, encodedTask []byte, reduce func(model.TimeRange, []query.Row) any,
 ) (cbor.RawMessage, error) {

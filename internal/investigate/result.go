@@ -30,7 +30,9 @@ func (a *reportStage) buildAnalysis(
 }
 
 // newAnalysis returns the input of the report, for a search and a projection alike.
-func (a *coverageStage) newAnalysis(windows callgraph.Windows, plans []*report.CausePlan, ended []*detect.Symptom) report.Analysis {
+func (a *coverageStage) newAnalysis(
+	windows callgraph.Windows, plans []*report.CausePlan, ended []*detect.Symptom,
+) report.Analysis {
 	if len(a.request.Alerts) > 0 {
 		a.omissions = append(a.omissions,
 			report.DescribeAlerts(a.request.Alerts, a.request.Condition, describeNamedChange(a.request.Symptom)))

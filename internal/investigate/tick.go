@@ -19,9 +19,11 @@ func GetTick(sealedAt int64) (tickNanos, nextSealNanos int64) {
 	return tickNanos, tickNanos + summary.BucketNanos + exportDelayNanos
 }
 
-// AnalyzeFleet returns the content of the record of the tick of snapshot, which continues previous unless that is nil. It
-// returns nil if the tenant has stopped sending.
-func (e *Engine) AnalyzeFleet(ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record) (*analysis.Content, error) {
+// AnalyzeFleet returns the content of the record of the tick of snapshot, which continues previous unless that is nil.
+// It returns nil if the tenant has stopped sending.
+func (e *Engine) AnalyzeFleet(
+	ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record,
+) (*analysis.Content, error) {
 	r, tick := reader{e, snapshot}, getDefaultEnd(snapshot.Epoch.SealedAt)
 	end, err := r.findDeliveredEnd(ctx, tick, previous)
 	if err != nil {
@@ -69,7 +71,9 @@ func (s *search) buildContent() *analysis.Content {
 
 // retestEpisodes searches the service that shows each of the first few of missing. The evidence of a small fault varies
 // around the threshold of the fleet, which pays for a search of all services and so does not apply to a known one.
-func (r reader) retestEpisodes(ctx context.Context, missing []*analysis.Episode, endNanos int64) ([]*analysis.Content, error) {
+func (r reader) retestEpisodes(
+	ctx context.Context, missing []*analysis.Episode, endNanos int64,
+) ([]*analysis.Content, error) {
 	const maxRetestCount = 8
 	defer endStep(ctx, "retest")
 	retests := make([]*analysis.Content, min(len(missing), maxRetestCount))
@@ -85,9 +89,9 @@ func (r reader) retestEpisodes(ctx context.Context, missing []*analysis.Episode,
 	return slices.DeleteFunc(retests, func(retest *analysis.Content) bool { return retest == nil }), err
 }
 
-// findDeliveredEnd returns tick or, while most senders of every signal of nearly all services of a large fleet are late, the
-// time through which the median service has delivered its promptest signal. Every series would otherwise end in a loss, which
-// takes many times as long to examine. previous can be nil.
+// findDeliveredEnd returns tick or, while most senders of every signal of nearly all services of a large fleet are
+// late, the time through which the median service has delivered its promptest signal. Every series would otherwise end
+// in a loss, which takes many times as long to examine. previous can be nil.
 func (r reader) findDeliveredEnd(ctx context.Context, tick int64, previous *analysis.Record) (int64, error) {
 	const minLateShare = 0.75
 	entries, err := r.GetCoverage(ctx, r.snapshot, nil, model.TimeRange{Start: tick - defaultCurrentNanos, End: tick})
@@ -143,7 +147,8 @@ func (a *detectionStage) recordSigns() {
 	for _, symptom := range a.scope.ListSymptoms() {
 		if isDefinite(symptom) && symptom.Evidence >= detect.ComputeMinEvidence(1) {
 			a.signs[symptom.Service] = append(a.signs[symptom.Service], analysis.Sign{
-				Times: a.scope.Timeline.GetTimes(symptom.Cells), Evidence: symptom.Evidence, IsOngoing: symptom.IsOngoing,
+				Times: a.scope.Timeline.GetTimes(symptom.Cells), Evidence: symptom.Evidence,
+				IsOngoing: symptom.IsOngoing,
 			})
 		}
 	}

@@ -50,14 +50,15 @@ func (r reader) buildVectors(ctx context.Context, task servicesTask) ([]findings
 // loadVectors returns the entries of each cell of task.Layout, and of each of task.Partitions.
 func (r reader) loadVectors(ctx context.Context, task servicesTask) ([][][]findingsEntry, error) {
 	entriesByCell := make([][][]findingsEntry, task.Layout.Grids.CountCells())
-	return entriesByCell, admission.ForEach(ctx, len(entriesByCell), readConcurrency, func(ctx context.Context, cell int) (err error) {
+	loadCell := func(ctx context.Context, cell int) (err error) {
 		times := task.Layout.Grids.GetCellTimes(cell)
 		entriesByCell[cell], err = vectorExamination.loadEntries(ctx, r, servicesTask{
 			Partitions: task.Partitions, isReadOnce: true,
 			Layout: cellLayout{Grids: summary.Grids{summary.NewGrid(times, times.End-times.Start)}},
 		})
 		return err
-	})
+	}
+	return entriesByCell, admission.ForEach(ctx, len(entriesByCell), readConcurrency, loadCell)
 }
 
 // vectorStep computes the vectors of each cell of a layout ahead of the requests that compare them.
@@ -110,7 +111,9 @@ func listPartitionServices(entriesByCell [][][]findingsEntry, partitionIndex int
 // layOutTotals returns the whole minutes of the baseline, and the cells of selectCurrentTotals that follow them. All
 // requests of a minute with similar baselines share those.
 func layOutTotals(windows windowPair, tickNanos int64) (layout cellLayout) {
-	baseline := model.TimeRange{Start: ceilTime(windows.baseline.Start, minute), End: model.FloorTime(windows.baseline.End, minute)}
+	baseline := model.TimeRange{
+		Start: ceilTime(windows.baseline.Start, minute), End: model.FloorTime(windows.baseline.End, minute),
+	}
 	if baseline.IsEmpty() {
 		middle := windows.baseline.Start/2 + windows.baseline.End/2
 		baseline = summary.AlignTimes(model.TimeRange{Start: middle, End: middle + 1}, minute)
@@ -125,8 +128,8 @@ func layOutTotals(windows windowPair, tickNanos int64) (layout cellLayout) {
 	return layout
 }
 
-// selectCurrentTotals returns the last three settled cells before the tick or, if current has ended before those, of current.
-// A regression without an onset is in any cells.
+// selectCurrentTotals returns the last three settled cells before the tick or, if current has ended before those, of
+// current. A regression without an onset is in any cells.
 func selectCurrentTotals(current model.TimeRange, tickNanos int64) summary.Grid {
 	const cellCount, longWindowNanos = 3, 20 * minute
 	step, end := minute, tickNanos-minute/2

@@ -27,7 +27,10 @@ func startIncidentLoad(t *testing.T, cluster *simtest.Cluster, onset time.Time) 
 	runner, err := loadgen.NewRunner(fleet, loadgen.RunOptions{
 		Client: client.Options{URLs: cluster.ListURLs(), Transport: cluster.Transport},
 		GenerateOptions: loadgen.GenerateOptions{
-			Times:     model.TimeRange{Start: onset.Add(-3 * time.Minute).UnixNano(), End: onset.Add(time.Hour).UnixNano()},
+			Times: model.TimeRange{
+				Start: onset.Add(-3 * time.Minute).UnixNano(),
+				End:   onset.Add(time.Hour).UnixNano(),
+			},
 			Incidents: []*loadgen.Incident{incident},
 		},
 	})
@@ -70,7 +73,8 @@ func TestProjectionsKeepTheirBytesAndEpisodesWhileEveryNodeIsKilled(t *testing.T
 		var episode string
 		for _, request := range requests {
 			result, body := investigateOnNode(t, cluster, cluster.Nodes[0], request)
-			if result.SearchedThrough.IsZero() || len(result.Causes) != 1 || !incident.Causes[0].MatchesReported(result.Causes[0]) {
+			if result.SearchedThrough.IsZero() || len(result.Causes) != 1 ||
+				!incident.Causes[0].MatchesReported(result.Causes[0]) {
 				t.Fatalf("result=%.2000s, expected a projection with cause=%+v", body, incident.Causes[0])
 			}
 			bodies, episode = append(bodies, body), result.Causes[0].Episode
@@ -86,7 +90,8 @@ func TestProjectionsKeepTheirBytesAndEpisodesWhileEveryNodeIsKilled(t *testing.T
 				}
 			}
 		}
-		// One of the nodes is the analyzer. The last repeats are 3 minutes after the pin, when only the pin keeps its epoch.
+		// One of the nodes is the analyzer. The last repeats are 3 minutes after the pin, when only the pin keeps its
+		// epoch.
 		for index, killed := range cluster.Nodes {
 			killed.Kill()
 			killTime, survivor := time.Now(), cluster.Nodes[(index+1)%len(cluster.Nodes)]
@@ -95,7 +100,12 @@ func TestProjectionsKeepTheirBytesAndEpisodesWhileEveryNodeIsKilled(t *testing.T
 			fresh, body := investigateOnNode(t, cluster, survivor, client.InvestigationRequest{})
 			if !fresh.SearchedThrough.After(killTime) ||
 				!slices.ContainsFunc(fresh.Causes, func(cause client.Cause) bool { return cause.Episode == episode }) {
-				t.Errorf("without node=%s: result=%.2000s, expected a later tick with episode=%s", killed.Name, body, episode)
+				t.Errorf(
+					"without node=%s: result=%.2000s, expected a later tick with episode=%s",
+					killed.Name,
+					body,
+					episode,
+				)
 			}
 			killed.Start()
 			cluster.WaitUntilHealthy()

@@ -89,8 +89,8 @@ func (i *Input) getCoverage(
 	return entries, nil
 }
 
-// RunAnalyzer gives the snapshot the record that it would have in a cluster, which is one tick old. It runs only as many
-// of the earlier ticks as cover window, up to a few.
+// RunAnalyzer gives the snapshot the record that it would have in a cluster, which is one tick old. It runs only as
+// many of the earlier ticks as cover window, up to a few.
 func (m *Memory) RunAnalyzer(ctx context.Context, window client.Window) error {
 	const recordAge, tickSpacing, maxEarlierTickCount = 10 * time.Second, 4 * time.Minute, 3
 	lastSeal, earlierTickCount := time.Unix(0, m.Snapshot.Epoch.SealedAt).Add(-recordAge), time.Duration(0)
@@ -114,7 +114,9 @@ func (m *Memory) RunAnalyzer(ctx context.Context, window client.Window) error {
 }
 
 // runTick returns the record of snapshot after its encoding, or nil.
-func (m *Memory) runTick(ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record) (*analysis.Record, error) {
+func (m *Memory) runTick(
+	ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record,
+) (*analysis.Record, error) {
 	content, err := m.Engine.AnalyzeFleet(ctx, snapshot, previous)
 	if content == nil {
 		return nil, err

@@ -67,9 +67,9 @@ func (c *Content) ListMissingEpisodes(previous *Record) []*Episode {
 	})
 }
 
-// TrackEpisodes gives IDs to c.Episodes, which the search has found, and appends the episodes of previous that go on, or that
-// have ended after retainedFromNanos. previous can be nil. retests are searches of the services of the missing episodes,
-// which need less evidence than the fleet.
+// TrackEpisodes gives IDs to c.Episodes, which the search has found, and appends the episodes of previous that go on,
+// or that have ended after retainedFromNanos. previous can be nil. retests are searches of the services of the missing
+// episodes, which need less evidence than the fleet.
 func (c *Content) TrackEpisodes(previous *Record, retests []*Content, retainedFromNanos int64) {
 	var earlier []*Episode
 	if c.ObservedFromNanos = c.Current.Start; previous != nil {
@@ -111,14 +111,15 @@ func (c *Content) TrackEpisodes(previous *Record, retests []*Content, retainedFr
 	}
 }
 
-// assignIDs gives each of c.Episodes the ID of the one of earlier that it continues, or else a new one. If an episode has
-// split, the part with the same service keeps the ID.
+// assignIDs gives each of c.Episodes the ID of the one of earlier that it continues, or else a new one. If an episode
+// has split, the part with the same service keeps the ID.
 func (c *Content) assignIDs(earlier []*Episode) {
 	unassigned := slices.Clone(earlier)
 	for _, needsSameService := range [...]bool{true, false} {
 		for _, episode := range c.Episodes {
 			index := slices.IndexFunc(unassigned, func(other *Episode) bool {
-				return episode.continues(other) && (!needsSameService || other.Diagnosis.Service == episode.Diagnosis.Service)
+				hasSameService := other.Diagnosis.Service == episode.Diagnosis.Service
+				return episode.continues(other) && (hasSameService || !needsSameService)
 			})
 			if episode.ID == "" && index >= 0 {
 				episode.ID, episode.FoundCount = unassigned[index].ID, unassigned[index].FoundCount

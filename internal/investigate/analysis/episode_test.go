@@ -11,7 +11,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// runTick returns the record that follows previous. Each of faults is an episode: its cause, and then its other members.
+// runTick returns the record that follows previous. Each of faults is an episode: its cause, and then its other
+// members.
 func runTick(previous *Record, faults ...[]string) *Record {
 	const tickNanos, onsetNanos = int64(10 * time.Second), int64(time.Hour)
 	end := onsetNanos + tickNanos
@@ -23,7 +24,10 @@ func runTick(previous *Record, faults ...[]string) *Record {
 	for _, services := range faults {
 		candidate := &localize.Candidate{Service: services[0]}
 		for _, service := range services {
-			candidate.Links = append(candidate.Links, localize.Link{Symptom: &detect.Symptom{Service: service}, Share: 1})
+			candidate.Links = append(
+				candidate.Links,
+				localize.Link{Symptom: &detect.Symptom{Service: service}, Share: 1},
+			)
 		}
 		content.Episodes = append(content.Episodes, &Episode{
 			Times: model.TimeRange{Start: onsetNanos, End: end}, Findings: content.Fleet,
@@ -39,7 +43,8 @@ func TestAnEpisodeKeepsItsIDWhenItsCauseMovesAndWhenItSplits(t *testing.T) {
 	moved := runTick(first, []string{"inventory", "cart"})
 	split := runTick(moved, []string{"cart", "inventory"}, []string{"inventory"})
 	id := first.Episodes[0].ID
-	if len(moved.Episodes) != 1 || moved.Episodes[0].ID != id || split.Episodes[0].ID == id || split.Episodes[1].ID != id {
+	if len(moved.Episodes) != 1 || moved.Episodes[0].ID != id || split.Episodes[0].ID == id ||
+		split.Episodes[1].ID != id {
 		t.Errorf("moved=%+v, split=%+v, expected id=%s for inventory", moved.Episodes, split.Episodes, id)
 	}
 }
@@ -55,7 +60,12 @@ func TestOnlyAnEstablishedEpisodeOutlastsTicksThatMissIt(t *testing.T) {
 			count++
 		}
 		if count != expectedCount {
-			t.Errorf("found_count=%d: the episode outlasted tick_count=%d, expected %d", foundCount, count, expectedCount)
+			t.Errorf(
+				"found_count=%d: the episode outlasted tick_count=%d, expected %d",
+				foundCount,
+				count,
+				expectedCount,
+			)
 		}
 	}
 }

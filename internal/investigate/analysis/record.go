@@ -75,7 +75,8 @@ type Record struct {
 var codec = objectgraph.NewCodec[Content](
 	reflect.TypeFor[string](), reflect.TypeFor[bool](), reflect.TypeFor[int](), reflect.TypeFor[int64](),
 	reflect.TypeFor[float64](), reflect.TypeFor[json.Number](), reflect.TypeFor[model.Time](),
-	reflect.TypeFor[[]string](), reflect.TypeFor[[]any](), reflect.TypeFor[[]byte](), reflect.TypeFor[json.RawMessage](),
+	reflect.TypeFor[[]string](), reflect.TypeFor[[]any](), reflect.TypeFor[[]byte](),
+	reflect.TypeFor[json.RawMessage](),
 )
 
 // GetVersion returns the version of the encoding, which changes with any field that a Content can reach.
@@ -134,8 +135,8 @@ func (r *Record) GetScope(findings *Findings, root string) *localize.Scope {
 	return scope
 }
 
-// SelectScope returns root and all that it calls, or the fleet if root is empty. isKnown is false unless root has spans,
-// and the graph has all callees.
+// SelectScope returns root and all that it calls, or the fleet if root is empty. isKnown is false unless root has
+// spans, and the graph has all callees.
 func (r *Record) SelectScope(root string) (_ *localize.Scope, isKnown bool) {
 	scope := r.GetScope(r.Fleet, root)
 	if root == "" {
@@ -168,7 +169,8 @@ func (r *Record) ClipCoverage(window model.TimeRange) []coverage.Coverage {
 	for index := range entries {
 		entry := &entries[index]
 		if entry.CoveredThrough >= window.End && entry.Status != coverage.StatusLost {
-			entry.Complete, entry.Status, entry.CoveredThrough, entry.OmittedCount = true, coverage.StatusCovered, window.End, 0
+			entry.Complete, entry.Status = true, coverage.StatusCovered
+			entry.CoveredThrough, entry.OmittedCount = window.End, 0
 		}
 	}
 	return entries
@@ -177,12 +179,13 @@ func (r *Record) ClipCoverage(window model.TimeRange) []coverage.Coverage {
 // HasNewEpisode reports whether r has an episode that previous, which can be nil, lacks.
 func (r *Record) HasNewEpisode(previous *Record) bool {
 	return slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
-		return previous == nil || !slices.ContainsFunc(previous.Episodes, func(other *Episode) bool { return other.ID == episode.ID })
+		hasID := func(other *Episode) bool { return other.ID == episode.ID }
+		return previous == nil || !slices.ContainsFunc(previous.Episodes, hasID)
 	})
 }
 
-// ListRoots returns up to maxCount values of a request's service whose scope can have an ongoing episode: "", the members
-// and the causes, and then their callers.
+// ListRoots returns up to maxCount values of a request's service whose scope can have an ongoing episode: "", the
+// members and the causes, and then their callers.
 func (r *Record) ListRoots(maxCount int) []string {
 	var members []string
 	for _, episode := range r.Episodes {

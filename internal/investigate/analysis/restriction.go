@@ -56,8 +56,8 @@ func (e *Episode) isOfWholeDependency() bool {
 		len(d.CallPaths) > 0 && d.CallPaths[0].Type == localize.OriginDependency && e.Levels != nil
 }
 
-// inferCallSymptom returns the symptom that the busiest caller in scope would have if e is of a whole dependency, or nil.
-// The other requests of a caller can dilute it below the threshold of the fleet.
+// inferCallSymptom returns the symptom that the busiest caller in scope would have if e is of a whole dependency, or
+// nil. The other requests of a caller can dilute it below the threshold of the fleet.
 func (e *Episode) inferCallSymptom(scope *localize.Scope) *detect.Symptom {
 	if !e.isOfWholeDependency() || e.Findings.Timeline != scope.Timeline {
 		return nil

@@ -1,5 +1,5 @@
-// Package analyzer runs the standing analysis: once a tick, it analyzes the fleet of each active tenant and publishes the
-// record that investigations project.
+// Package analyzer runs the standing analysis: once a tick, it analyzes the fleet of each active tenant and publishes
+// the record that investigations project.
 //
 // Invariants:
 //   - No request waits for a tick. Without a recent record, it is a search.
@@ -113,7 +113,8 @@ func (a *Analyzer) runTask(ctx context.Context, tenant string, task func(context
 		defer admission.RecoverPanic(&err)
 		return task(taskContext)
 	}()
-	if err != nil && ctx.Err() == nil && !model.HasCode(err, model.CodeConflict) { // Another node has published the tick.
+	// CodeConflict means that another node has published the tick.
+	if err != nil && ctx.Err() == nil && !model.HasCode(err, model.CodeConflict) {
 		a.Logger.Warn("the standing analysis has failed", "tenant", tenant, "error", err)
 	}
 }
@@ -136,7 +137,8 @@ func (a *Analyzer) runTick(ctx context.Context, tasks *sync.WaitGroup, tenant st
 		}
 		return a.publishRecord(tickContext, snapshot, func(record, previous *analysis.Record) {
 			if !admission.GetLoad(ctx).IsBehind() {
-				startExclusive(tasks, &a.prefetching, tenant, func() { a.prefetchEvidence(ctx, snapshot, record, previous) })
+				prefetch := func() { a.prefetchEvidence(ctx, snapshot, record, previous) }
+				startExclusive(tasks, &a.prefetching, tenant, prefetch)
 			}
 		})
 	})

@@ -62,7 +62,8 @@ func (c *census) askOwners(ctx context.Context) {
 	var calls sync.WaitGroup
 	for id, owner := range owners {
 		calls.Go(func() {
-			counts, err := rpc.Invoke[struct{}, map[string]int](ctx, c.transport, owner, rpc.Bulk, censusMethod, struct{}{})
+			counts, err := rpc.Invoke[struct{}, map[string]int](
+				ctx, c.transport, owner, rpc.Bulk, censusMethod, struct{}{})
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			if err == nil {

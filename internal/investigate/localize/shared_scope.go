@@ -4,7 +4,8 @@ import "github.com/epochstore/epochstore/internal/investigate/detect"
 
 // SetExamined makes services, whose examination is complete, those of s. It adds no call to Graph.
 func (s *Scope) SetExamined(services []*detect.Findings) {
-	s.fleet, s.Services, s.notable = services, make(map[string]*detect.Findings, len(services)), map[string]*detect.Findings{}
+	s.fleet, s.notable = services, map[string]*detect.Findings{}
+	s.Services = make(map[string]*detect.Findings, len(services))
 	for _, service := range services {
 		if s.Services[service.Service] = service; service.HasDetails || service.HasScreeningSigns() {
 			s.notable[service.Service] = service

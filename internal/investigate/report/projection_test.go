@@ -23,7 +23,10 @@ func TestSelectSliceGivesOverlappingWindowsFewDistinctSlices(t *testing.T) {
 	if len(distinct) > 10 {
 		t.Errorf("the windows of 5 minutes have slice_count=%d, expected at most 10", len(distinct))
 	}
-	if slice := SelectSlice(model.TimeRange{Start: origin + secondNanos, End: origin + 59*secondNanos}, minuteNanos); !slice.IsEmpty() {
+	if slice := SelectSlice(
+		model.TimeRange{Start: origin + secondNanos, End: origin + 59*secondNanos},
+		minuteNanos,
+	); !slice.IsEmpty() {
 		t.Errorf("slice=%v, expected none", slice)
 	}
 }

@@ -26,8 +26,11 @@ const maxCountedRecords = 100_000
 // requestCountPlan is a RequestCount before its queries have run.
 type requestCountPlan struct {
 	service string
-	times   model.TimeRange // Those of the impact. A query covers their start if they have too many records.
-	metric  MetricQuery
+	times   model.TimeRange // Those of the impact.
+	// statedTimes has the part of times for which each signal gives a count. A query covers their start if they have too
+	// many records.
+	statedTimes [model.SignalCount]model.TimeRange
+	metric      MetricQuery
 	// counter reads metric, and records counts spans or logs. Each can be nil.
 	counter, records *Query
 	// isOfOutcomes means that only the requests that state a business outcome are counted. Failed ones can lack that.
@@ -53,7 +56,7 @@ func (c *outcomeCounts) getRate() float64 {
 // selectImpactTimes returns the time of symptom in the current window. Unless that is short, it has whole cells of the
 // rollups, which then answer the count. A scan of its last seconds would wait for every node.
 func (p *CausePlan) selectImpactTimes(symptom *detect.Symptom) model.TimeRange {
-	times := model.TimeRange{Start: getOnsetTime(p.scope, symptom), End: p.scope.Timeline.GetTimes(symptom.Cells).End}
+	times := p.getSymptomTimes(symptom)
 	wholeCells := summary.AlignTimes(times, summary.BucketNanos).Intersect(model.TimeRange{
 		Start: -model.FloorTime(-p.Windows.Current.Start, summary.BucketNanos), End: model.FloorTime(p.Windows.Current.End, summary.BucketNanos),
 	})
@@ -69,11 +72,10 @@ func (p *CausePlan) planRequestCount(symptom *detect.Symptom) *requestCountPlan 
 	plan := &requestCountPlan{service: service, times: p.selectImpactTimes(symptom), isOfOutcomes: symptom.IsOutcome()}
 	limitTimes := func(signal model.Signal) model.TimeRange {
 		times, rate := plan.times, p.scope.SumRates(signal, service)
-		isInRollups := signal == model.Traces && symptom.Filter == nil && !p.hasSamplingWeights()
-		if p.Projection != nil && p.Projection.ExtrapolatesCounts && !isInRollups {
-			return p.moveWindow(model.TimeRange{}, times, symptom)
+		if isInRollups := signal == model.Traces && symptom.Filter == nil && !p.hasSamplingWeights(); !isInRollups {
+			times = p.Projection.shortenCountTimes(times, symptom)
 		}
-		if rate*time.Duration(times.End-times.Start).Seconds() > maxCountedRecords {
+		if plan.statedTimes[signal] = times; rate*time.Duration(times.End-times.Start).Seconds() > maxCountedRecords {
 			times.Start = min(-model.FloorTime(-times.Start, minuteNanos), max(times.Start, times.End-minuteNanos))
 			times.End = min(times.End, times.Start+minuteNanos*max(int64(anomalyRecordCount/rate/60), 1))
 		}
@@ -222,10 +224,14 @@ func (r *requestCountPlan) evaluate() (*RequestCount, string) {
 	default:
 		counts = spanCounts
 	}
-	if counts.total == 0 || r.times.IsEmpty() {
+	times := r.statedTimes[model.Metrics]
+	if basis != client.BasisCounter && r.records != nil {
+		times = r.statedTimes[r.records.Request.Signal]
+	}
+	if counts.total == 0 || times.IsEmpty() {
 		return nil, ""
 	}
-	scale := float64(r.times.End-r.times.Start) / float64(counts.times.End-counts.times.Start)
+	scale := float64(times.End-times.Start) / float64(counts.times.End-counts.times.Start)
 	isEstimate := scale != 1 || basis == client.BasisWeightedSpans
 	convertCount := func(count float64) int64 {
 		if isEstimate {
@@ -234,9 +240,9 @@ func (r *requestCountPlan) evaluate() (*RequestCount, string) {
 		return int64(math.Round(min(count, 1<<53)))
 	}
 	result := &RequestCount{
-		Window: NewWindow(r.times), Total: convertCount(counts.total), Basis: basis,
+		Window: NewWindow(times), Total: convertCount(counts.total), Basis: basis,
 		Failed:   convertCount(counts.byOutcome[semconv.OutcomeFailed]),
-		Rejected: convertCount(counts.byOutcome[semconv.OutcomeRejected]), IsExtrapolated: counts.times != r.times,
+		Rejected: convertCount(counts.byOutcome[semconv.OutcomeRejected]), IsExtrapolated: counts.times != times,
 	}
 	if result.IsExtrapolated {
 		source = "extrapolated from the count " + formatTimes(counts.times) + ", " + source
@@ -247,10 +253,10 @@ func (r *requestCountPlan) evaluate() (*RequestCount, string) {
 	}
 	if r.isOfOutcomes && result.Failed == 0 {
 		return result, toSentence(fmt.Sprintf("%s, %s rejected %s%d of %d requests that state an outcome, %s",
-			formatTimes(r.times), r.service, qualifier, result.Rejected, result.Total, source))
+			formatTimes(times), r.service, qualifier, result.Rejected, result.Total, source))
 	} else if result.Rejected > 0 {
 		rejections = fmt.Sprintf(" and rejected %d", result.Rejected)
 	}
 	return result, toSentence(fmt.Sprintf("%s, %s failed %s%d%s of %d requests, %s",
-		formatTimes(r.times), r.service, qualifier, result.Failed, rejections, result.Total, source))
+		formatTimes(times), r.service, qualifier, result.Failed, rejections, result.Total, source))
 }

@@ -52,6 +52,10 @@ type series struct {
 	sum, weight float32
 }
 
+func buildKey(hash uint64, seriesKind kind) uint32 {
+	return uint32(hash)<<kindBits | uint32(seriesKind)
+}
+
 func (s series) getKind() kind { return kind(s.key & (1<<kindBits - 1)) }
 
 // Vector is the series of one service in one time, sorted by key.
@@ -62,7 +66,7 @@ func (v Vector) GetSizeBytes() int { return cap(v) * int(unsafe.Sizeof(series{})
 
 func (v *Vector) addSeries(hash uint64, seriesKind kind, sample changepoint.Sample) {
 	if sample != (changepoint.Sample{}) {
-		*v = append(*v, series{uint32(hash)<<kindBits | uint32(seriesKind), float32(sample.Sum), float32(sample.Weight)})
+		*v = append(*v, series{buildKey(hash, seriesKind), float32(sample.Sum), float32(sample.Weight)})
 	}
 }
 
@@ -90,15 +94,17 @@ func BuildVector(timeline *changepoint.Timeline, rollups *summary.Summary) (vect
 	vector.addSeries(requestSeed, meanLatency,
 		changepoint.Sample{Sum: float64(requests.DurationMicros) / microsPerMilli, Weight: float64(requests.Count)})
 	for _, operation := range rollups.Operations {
-		hash, cell := xxh3.HashStringSeed(operation.Peer.Name, firstOperationSeed+uint64(operation.Role)), &operation.Cells[0]
-		vector.addRequests(xxh3.HashStringSeed(operation.Name, hash), cell.Count, cell.FailureCount, cell.RejectionCount, cell.LevelSum)
+		peerHash := xxh3.HashStringSeed(operation.Peer.Name, firstOperationSeed+uint64(operation.Role))
+		hash, cell := xxh3.HashStringSeed(operation.Name, peerHash), &operation.Cells[0]
+		vector.addRequests(hash, cell.Count, cell.FailureCount, cell.RejectionCount, cell.LevelSum)
 	}
 	for _, instance := range rollups.Instances {
 		hash, cell := xxh3.HashStringSeed(instance.Host, instanceSeed), &instance.Cells[0]
 		vector.addRequests(hash, cell.RequestCount, cell.FailureCount, cell.RejectionCount, cell.LevelSum)
 	}
 	for _, template := range rollups.Templates {
-		hash, count := xxh3.HashStringSeed(template.Text, templateSeed), changepoint.Sample{Sum: float64(template.Cells[0])}
+		hash := xxh3.HashStringSeed(template.Text, templateSeed)
+		count := changepoint.Sample{Sum: float64(template.Cells[0])}
 		if templateKind, isCompared := templateKinds[template.Severity]; isCompared {
 			vector.addSeries(hash, templateKind, count)
 		}
@@ -122,7 +128,8 @@ func (v *Vector) addMetric(metric *bounds.Series) {
 	case detect.Latency:
 		v.addSeries(hash, logLatency, sample)
 	case detect.Lag:
-		v.addSeries(hash, backlog, changepoint.Sample{Sum: sample.Sum / cmp.Or(metric.MinRise, 1), Weight: sample.Weight})
+		sample.Sum /= cmp.Or(metric.MinRise, 1)
+		v.addSeries(hash, backlog, sample)
 	default:
 		v.addSeries(xxh3.HashStringSeed(string(metric.Kind), hash), availability, sample)
 	}
@@ -176,14 +183,14 @@ func findLeastKey(cells []Cell) (key uint32, exists bool) {
 // LacksBaseline reports whether the cells from currentStart on have records or request spans, and the others have none.
 func LacksBaseline(cells []Cell, currentStart int) bool {
 	hasRecords := func(cell Cell) bool { return len(cell.Vector) > 0 }
-	hasRequests := func(cell Cell) bool { return cell.takeSample(requestSeed<<kindBits|uint32(failureShare)).Weight > 0 }
+	hasRequests := func(cell Cell) bool { return cell.takeSample(buildKey(requestSeed, failureShare)).Weight > 0 }
 	baseline, current := cells[:currentStart], cells[currentStart:]
 	return slices.ContainsFunc(current, hasRecords) && !slices.ContainsFunc(baseline, hasRecords) ||
 		slices.ContainsFunc(current, hasRequests) && !slices.ContainsFunc(baseline, hasRequests)
 }
 
-// HasRegression reports whether a series is worse by its margin in every cell from currentStart on than in every earlier
-// one, which no burst achieves, and whether its sums differ by minEvidence. It consumes cells.
+// HasRegression reports whether a series is worse by its margin in every cell from currentStart on than in every
+// earlier one, which no burst achieves, and whether its sums differ by minEvidence. It consumes cells.
 func HasRegression(cells []Cell, currentStart int, minEvidence float64) bool {
 	minEvidence += portable.Log(float64(len(cells[currentStart].Vector) + 1))
 	samples := make(changepoint.Series, len(cells))

@@ -15,8 +15,10 @@ type testMinute struct{ requestCount, failureCount, millis, errorLogCount int64 
 
 func (m testMinute) buildCell() Cell {
 	rollups := &summary.Summary{
-		Requests:  make([]summary.SpanCell, 1),
-		Templates: []summary.Template{{Severity: summary.SeverityError, Text: "timeout", Cells: []int64{m.errorLogCount}}},
+		Requests: make([]summary.SpanCell, 1),
+		Templates: []summary.Template{
+			{Severity: summary.SeverityError, Text: "timeout", Cells: []int64{m.errorLogCount}},
+		},
 	}
 	for index := range m.requestCount {
 		outcome := semconv.OutcomeOK
@@ -35,17 +37,22 @@ func TestHasRegressionNeedsALastingChangeBeyondChance(t *testing.T) {
 		baseline, current [2]testMinute
 		isExpected        bool
 	}{
-		"no change":        {[2]testMinute{usual, usual}, [2]testMinute{usual, {1100, 4, 22, 1}}, false},
-		"failures":         {[2]testMinute{usual, usual}, [2]testMinute{failing, failing}, true},
-		"recovery":         {[2]testMinute{failing, failing}, [2]testMinute{usual, usual}, false},
-		"one burst":        {[2]testMinute{usual, usual}, [2]testMinute{usual, failing}, false},
-		"latency":          {[2]testMinute{usual, usual}, [2]testMinute{{1000, 2, 40, 0}, {1000, 2, 40, 0}}, true},
-		"new error logs":   {[2]testMinute{usual, usual}, [2]testMinute{{1000, 2, 20, 50}, {1000, 2, 20, 50}}, true},
-		"no requests":      {[2]testMinute{usual, usual}, [2]testMinute{}, true},
-		"too few requests": {[2]testMinute{{3, 0, 20, 0}, {3, 0, 20, 0}}, [2]testMinute{{3, 1, 20, 0}, {3, 1, 20, 0}}, false},
+		"no change":      {[2]testMinute{usual, usual}, [2]testMinute{usual, {1100, 4, 22, 1}}, false},
+		"failures":       {[2]testMinute{usual, usual}, [2]testMinute{failing, failing}, true},
+		"recovery":       {[2]testMinute{failing, failing}, [2]testMinute{usual, usual}, false},
+		"one burst":      {[2]testMinute{usual, usual}, [2]testMinute{usual, failing}, false},
+		"latency":        {[2]testMinute{usual, usual}, [2]testMinute{{1000, 2, 40, 0}, {1000, 2, 40, 0}}, true},
+		"new error logs": {[2]testMinute{usual, usual}, [2]testMinute{{1000, 2, 20, 50}, {1000, 2, 20, 50}}, true},
+		"no requests":    {[2]testMinute{usual, usual}, [2]testMinute{}, true},
+		"too few requests": {
+			[2]testMinute{{3, 0, 20, 0}, {3, 0, 20, 0}}, [2]testMinute{{3, 1, 20, 0}, {3, 1, 20, 0}}, false,
+		},
 	} {
 		cells := []Cell{
-			test.baseline[0].buildCell(), test.baseline[1].buildCell(), test.current[0].buildCell(), test.current[1].buildCell(),
+			test.baseline[0].buildCell(),
+			test.baseline[1].buildCell(),
+			test.current[0].buildCell(),
+			test.current[1].buildCell(),
 		}
 		if actual := HasRegression(cells, 2, detect.ComputeMinEvidence(4000)); actual != test.isExpected {
 			t.Errorf("%s: HasRegression=%t, expected %t", name, actual, test.isExpected)
