@@ -16,8 +16,9 @@ import (
 //  1. A leader removes a payload only from an entry that it has committed in its own term, under its current
 //     membership. Every acknowledgement that counts toward a commit is therefore of the whole entry.
 //  2. No replica forwards a header-only entry. A learner, or a follower that has forgotten entries, gets them whole.
-//  3. A voter's removal that leaves fewer than minVotersWithHolders waits until a majority of the remaining voters has
-//     every payload. Any other removal leaves at most two header-only copies among five or more.
+//  3. A voter's removal that leaves fewer than voterCountWithHolders waits until a majority of the remaining voters has
+//     every payload. Any other removal leaves at most two header-only copies among five or more, because only a
+//     group of five has holders.
 
 const methodCompleteLog = "consensus.complete_log"
 
@@ -114,7 +115,7 @@ func (r *replica) canRemoveMember(target member) bool {
 	voters := slices.DeleteFunc(r.membership.listPeers(false), func(voter model.Peer) bool {
 		return voter.ID == target.Peer.ID
 	})
-	if r.rankedVoters == nil || target.IsLearner || len(voters) >= minVotersWithHolders {
+	if r.rankedVoters == nil || target.IsLearner || len(voters) >= voterCountWithHolders {
 		return true
 	}
 	if r.payloadCheck == nil {

@@ -12,9 +12,10 @@ import (
 // headers (header_only.go). The choice affects cost and latency, but not safety. journal/header-only-followers.md has
 // the measurements.
 const (
-	// minVotersWithHolders is the size from which a commit has three copies of each payload.
-	minVotersWithHolders = 5
-	holderChoiceTicks    = electionTicks / 4
+	// voterCountWithHolders is the size from which a commit has three copies of each payload. A larger group has no holders
+	// either: it has surplus voters, whose removal could leave a minority with the payloads.
+	voterCountWithHolders = 5
+	holderChoiceTicks     = electionTicks / 4
 	// A follower is slow if its latency exceeds slowLatencyFactor times that of a commit, plus slowLatencyMargin. It then
 	// ranks last for slowFollowerTicks.
 	slowLatencyFactor = 2
@@ -107,7 +108,7 @@ func (r *replica) clearHolders() { r.holders = nil }
 // chooseHolders selects the best-ranked followers that are not slow, if the group can have header-only entries.
 func (r *replica) chooseHolders() {
 	if r.host.options.Payloads == nil || r.rankedVoters == nil || r.promptFollowers == nil || r.payloadCheck != nil ||
-		len(r.membership.Members) < minVotersWithHolders || r.store.getLatestMembership().Index > r.membership.Index {
+		len(r.membership.Members) != voterCountWithHolders || r.store.getLatestMembership().Index > r.membership.Index {
 		r.clearHolders()
 		return
 	}

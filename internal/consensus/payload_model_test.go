@@ -43,8 +43,8 @@ func TestEveryRepairRestoresAMajorityOfPayloadCopies(t *testing.T) {
 				if m.checkCopies(fault); m.random.IntN(3) == 0 {
 					m.flush()
 				}
-				if len(m.voters) < minVotersWithHolders {
-					m.repair(minVotersWithHolders)
+				if len(m.voters) < voterCountWithHolders {
+					m.repair(voterCountWithHolders)
 				}
 			}
 			m.flush()
