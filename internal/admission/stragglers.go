@@ -15,27 +15,27 @@ type UsualLatency struct{ nanos atomic.Int64 }
 // addSample moves the estimate three times as far up for a longer latency as down for a shorter one, so it settles where a
 // quarter are longer. A concurrent sample can be lost.
 func (u *UsualLatency) addSample(latency time.Duration) {
-	const stepDivisor = 32
+	const stepDivisor, minNanos = 32, int64(time.Millisecond)
 	switch estimate := u.nanos.Load(); {
 	case estimate == 0:
-		u.nanos.Store(int64(latency))
+		u.nanos.Store(max(int64(latency), minNanos))
 	case int64(latency) > estimate:
-		u.nanos.Store(estimate + 3*estimate/stepDivisor + 1)
+		u.nanos.Store(estimate + 3*estimate/stepDivisor)
 	default:
-		u.nanos.Store(estimate - estimate/stepDivisor)
+		u.nanos.Store(max(estimate-estimate/stepDivisor, minNanos))
 	}
 }
 
 // UsualLatencies has a UsualLatency for each kind of call. It is safe for concurrent use.
 type UsualLatencies struct{ byKind sync.Map }
 
-// Get returns the UsualLatency of the calls of method that read some services, or all.
-func (u *UsualLatencies) Get(method string, isFleetWide bool) *UsualLatency {
+// Get returns the UsualLatency of the calls of method that read a few services, or many.
+func (u *UsualLatencies) Get(method string, isWide bool) *UsualLatency {
 	type callKind struct {
-		method      string
-		isFleetWide bool
+		method string
+		isWide bool
 	}
-	latency, _ := u.byKind.LoadOrStore(callKind{method, isFleetWide}, &UsualLatency{})
+	latency, _ := u.byKind.LoadOrStore(callKind{method, isWide}, &UsualLatency{})
 	return latency.(*UsualLatency)
 }
 
@@ -70,7 +70,7 @@ func (d *StragglerDetector) IsLate() bool {
 		referenceNanos = d.usual.nanos.Load()
 	}
 	if referenceNanos == 0 {
-		const unknownLatency = 500 * time.Millisecond
+		const unknownLatency = 50 * time.Millisecond
 		referenceNanos = int64(unknownLatency)
 	}
 	return int64(time.Since(d.startTime)) >= stragglerRatio*referenceNanos

@@ -32,7 +32,14 @@ type changeList struct {
 // readChanges returns the changes of lookup. Equal lookups run on the same node, and share their reads. Those of
 // simultaneous incidents run on different ones, because one node cannot parse the records of all.
 func (r reader) readChanges(ctx context.Context, lookup changes.Lookup) (changeList, error) {
-	return readOnce(ctx, func(ctx context.Context) (changeList, error) {
+	return readOnce(ctx, func(ctx context.Context) (list changeList, _ error) {
+		if lookup.Extent == changes.OnlyRecorded { // It reads one service, so another hop would cost more than it shares.
+			encodedList, err := r.searchChanges(ctx, lookup)
+			if err == nil {
+				err = wire.Unmarshal(encodedList, &list)
+			}
+			return list, err
+		}
 		return changeRead.runOnOwner(ctx, r, fmt.Sprint(lookup.Names[:min(len(lookup.Names), 1)]), lookup)
 	}, changeRead.method, lookup)
 }

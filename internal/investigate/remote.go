@@ -113,7 +113,7 @@ func (s remoteStep[Element]) dispatchTask(
 	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
 	parts := r.divideTask(task)
 	elements := make([][]Element, len(parts))
-	stragglers := admission.NewStragglerDetector(len(parts), r.stepLatencies.Get(s.method, len(task.Partitions) > 0))
+	stragglers := admission.NewStragglerDetector(len(parts), r.stepLatencies.Get(s.method, len(task.Partitions) > 0 || len(task.Services) > smallScopeSize))
 	err := admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) (err error) {
 		defer stragglers.RecordFinish()
 		options := admission.HedgeOptions{
