@@ -50,6 +50,14 @@ func (s *State) RankHolders(shard *Shard, leader model.NodeID) []model.NodeID {
 	return append(preferred, others...)
 }
 
+// ListHolders returns the followers of shard that get whole log entries at once, unless they are slow.
+func (s *State) ListHolders(shard *Shard) []model.NodeID {
+	voters := slices.DeleteFunc(s.RankHolders(shard, shard.Leader), func(id model.NodeID) bool {
+		return !slices.Contains(shard.Voters, id)
+	})
+	return voters[:min(len(voters), len(shard.Voters)/2)]
+}
+
 // GetQuorumSize returns the number of machines that have a batch of the shard when it is acknowledged.
 func (s *Shard) GetQuorumSize() int { return s.GetVoterCount()/2 + 1 }
 

@@ -135,7 +135,7 @@ func (s *Service) listReplicas(id model.ShardID) []model.Peer {
 	}
 	var peers []model.Peer
 	penalties := map[model.NodeID]avoidance.Penalty{}
-	for _, nodeID := range slices.Concat([]model.NodeID{entry.Leader}, listCurrentHolders(state, entry), entry.Voters, entry.DesiredNodes) {
+	for _, nodeID := range slices.Concat([]model.NodeID{entry.Leader}, state.ListHolders(entry), entry.Voters, entry.DesiredNodes) {
 		if node := state.GetNode(nodeID); node != nil && !slices.Contains(peers, node.Peer) {
 			peers = append(peers, node.Peer)
 			penalties[nodeID] = max(node.GetPenalty(s.options.Transport.GetAvoidanceList()), avoidance.Failing)
@@ -143,11 +143,6 @@ func (s *Service) listReplicas(id model.ShardID) []model.Peer {
 	}
 	slices.SortStableFunc(peers, func(a, b model.Peer) int { return int(penalties[a.ID]) - int(penalties[b.ID]) })
 	return peers
-}
-
-// listCurrentHolders returns the voters of entry in the order in which they get new entries.
-func listCurrentHolders(state *catalog.State, entry *catalog.Shard) []model.NodeID {
-	return slices.DeleteFunc(state.RankHolders(entry, entry.Leader), func(id model.NodeID) bool { return !slices.Contains(entry.Voters, id) })
 }
 
 func (s *Service) handleHistory(ctx context.Context, _ model.Peer, data []byte) ([]byte, error) {

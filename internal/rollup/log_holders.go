@@ -56,8 +56,7 @@ func listEntries(ranges []epochRange) []model.LogRange {
 func (s *replicaSet) chooseNode(entries model.LogRange, excludedNodeIDs []model.NodeID) (model.Peer, bool) {
 	state := s.options.Catalog.State()
 	shard := state.GetShard(entries.Shard)
-	candidates := slices.Concat([]model.NodeID{shard.Leader}, slices.DeleteFunc(state.RankHolders(shard, shard.Leader),
-		func(id model.NodeID) bool { return !slices.Contains(shard.Voters, id) }), shard.Voters)
+	candidates := slices.Concat([]model.NodeID{shard.Leader}, state.ListHolders(shard), shard.Voters)
 	if shard.FlushedIndex >= entries.Through {
 		candidates = append(candidates, s.self.ID)
 	}

@@ -196,7 +196,7 @@ func (c *mixedCluster) checkPinnedRead(pinnedRead read, issuer string) {
 
 // startMixedCluster returns a cluster of the previous release that has records and a snapshot.
 func startMixedCluster(t *testing.T) *mixedCluster {
-	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 4, Executable: buildRelease(t, previousCommit)},
+	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 5, Executable: buildRelease(t, previousCommit)},
 		rollingConfiguration)
 	c := &mixedCluster{
 		rollingCluster: rollingCluster{Cluster: processes, t: t, clients: connectToEachNode(t, processes)},

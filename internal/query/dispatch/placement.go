@@ -120,8 +120,7 @@ func (p *placement) chooseNode(u *Unit, candidates []candidate) (chosenPeer mode
 		if !slices.ContainsFunc(candidates, func(node candidate) bool {
 			return node.ID == replicas.Leader && node.penalty <= avoidance.Slow
 		}) {
-			holders := state.RankHolders(replicas, replicas.Leader)
-			preferred = append(preferred, holders[:min(len(holders), replicas.GetQuorumSize()-1)]...)
+			preferred = append(preferred, state.ListHolders(replicas)...)
 		}
 		for _, node := range candidates {
 			isReplica := slices.Contains(replicas.Voters, node.ID) || replicas.Leader == node.ID ||
