@@ -55,6 +55,8 @@ That run of 24 machines had an acknowledgement p99 of 130 to 190 ms, against 100
   the survivor's last index: at the old index, the survivor would have released the lost entries as flushed.
 - **Raft's commit index can be a later leader's** between a step and the next `Ready`. Payloads are removed by the stored one.
 - **A header-only leader can need a follower for its first commit,** while the holders have compacted what that follower lacks. It then hands over to a holder. No test reaches this case.
+- **Seven voters.** During two drains, three followers got only headers, and the removal of two holders then left two payloads among five voters. The model test missed it, and an independent
+  test found it. Only a group of exactly five now has holders.
 - **A body below 128 bytes stays whole,** since the header is as large. The older recovery tests have such bodies, so `header_only_test.go` has large ones.
 
 The seeded model test counts the payloads after each repair. With the rule for removals disabled, it finds one copy among three voters. With either of the other two rules disabled, it passed its default seeds,
