@@ -1,5 +1,7 @@
 # Gradual backpressure
 
+0.7.0 has [deleted](one-load-signal.md) merge urgency and the limit by rollups.
+
 ## Problem
 
 After a zone outage at the full load, ingest fell to zero for 2.5 minutes. Merges got 0.15 cores per node and needed 0.19. Five minutes later, a gate
