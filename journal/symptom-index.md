@@ -1,5 +1,7 @@
 # A symptom index dismisses healthy services before a request examines them
 
+**0.7.0 has [deleted the index](slow-nodes-in-investigations.md#decisions).** The cache of findings remains.
+
 ## The problem
 
 With 4,000 services, a round of 200 investigations with their own windows cost 107 CPU-s at c81d467a. Each of its 40 fleet-wide requests ran

@@ -50,6 +50,6 @@ In a tester's two runs afterwards, all attempts ended within 40 s, but only 25% 
 Cost: beside a slow bucket, busy nodes admit no more than their present limit. Ingest keeps its priority, so few investigations finish while it needs all processors,
 also for the backlog after an outage.
 
-**Test.** `TestBurstsFarAboveTheCapacityStillFinishAnalyses`, `TestDeadlineCountsEarlierAttempts`, `TestRetryAfterFollowsTheRateOfRefusals`,
-`TestPressureBoundsAnalysesThatWait`, `TestDeadlineIncludesTheAttemptsToStoreAResult`, `TestPressureIncludesWritesAndWaitsForRollups`, `TestOldestAnalysisIsRefusedOnceOthersAreSlow` (seen failing), `TestLongAnalysesThatAreRetriedFinishInTurn`.
+**Test.** [Turns](../search-turns.md) have replaced that limit. `TestBurstsFarAboveTheCapacityStillFinishSearches`, `TestDeadlineEndsARequestOnlyDuringOverload`, `TestRetryAfterFollowsTheRateOfRefusals`,
+`TestDeadlineIncludesTheAttemptsToStoreAResult`, `TestLongRequestFinishesUnlessItDelaysOthersOrTheClusterIsStarved`, `TestLongRequestsThatAreRetriedFinishInTurn`.
 `TestKnownBugAnExemptAnalysisHasNoDeadline` is expected to fail.

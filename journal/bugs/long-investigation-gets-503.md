@@ -13,4 +13,4 @@ refused analysis was rejected: a retry can reach another node, and needs a newer
 
 **Cost.** One long analysis takes one of the at least two turns of its limit.
 
-**Test.** `TestLongAnalysisFinishesBesideOthersUnlessTheClusterIsStarved`.
+**Test.** `TestLongRequestFinishesUnlessItDelaysOthersOrTheClusterIsStarved`.

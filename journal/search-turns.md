@@ -1,0 +1,38 @@
+# Only expensive searches are limited, and by the queues of the workers
+
+## Problem
+
+0.6.0 limited all investigations of a node by their latency, while any node reported pressure. At the full load that limit was the largest wait: a median of 0.4 to 0.75 s and a
+p99 of 3 to 10 s, with a fifth of the cores idle. After a zone outage, requests waited for rollups, the limit fell to 2, and 77% failed. Healthy scopes that take milliseconds waited
+behind searches that take seconds. This replaces [one signal of overload](investigation-overload.md#one-signal-of-overload).
+
+## Design
+
+A request's cost is unknown before its screen, so every request starts at once. A search takes a *turn* when it is about to screen over 64 services, has found definite
+degradation, or has a named symptom. Turns stop, apart from two, only while investigations wait for a CPU slot on half of the nodes. Heartbeats carry that count.
+
+| Option | Verdict |
+|---|---|
+| No limit | Not built. In [an earlier overload](bugs/investigations-collapse-under-overload.md), 200 analyses started together and all missed their deadline. |
+| A fixed number per core | Not built. Searches that wait for the bucket need no core. |
+| Stop at the queue of any one node | Not built. One of 24 is always slow, and its reads go to standbys. |
+| Refuse after 10 s, as before | It refuses a burst of 200 that would end after 20 s. |
+| **Wait for 30 s; after one refusal, refuse at once behind a wait of 3 s** | Chosen. A burst is served, and a lasting overload gets quick refusals. |
+
+The turn follows the pin, so a refusal can cost two commits and a screen. A request is therefore refused before its pin if a search of the same service waits in a queue that refuses.
+
+Forwarding to idle nodes is deleted without a new measurement: [it rarely happened](investigation-round-trips.md#the-answer), and a coordinator now does little. A degraded node still forwards. Reads still
+leave a busy replica, now by the share of busy processors in its heartbeat; the new thresholds are estimates.
+
+## Measurements
+
+In the tests' simulation of one processor at 2.1 times its capacity, every cheap request takes under 1 s, and wide searches get the remaining capacity. A burst of 200 that needs 28 s has no refusal.
+On 24 machines at the full load, the wait for a turn had a p99 of 0 in the round that was examined, in which 32 of 200 requests took one. What this change gains apart from the standing analysis was not measured there.
+
+## A late host of another service
+
+In the same runs, up to 23% of the answers were `inconclusive` without a fault, because any of 60,000 hosts can start a pod of any service. A verdict now waits only for the known origins of its
+services. The late host is a gap, and makes `completeness` `incomplete`. `X-Coverage` and the rules are unchanged. The cost is that `no_anomaly` can miss a pod that has just started there.
+
+Judging the strict entries differently in the report was not built: a fleet-wide answer lists only the 256 signals that cover least, and all tie at the late host's watermark. The evaluators therefore
+order them by their own origins. A fleet-wide `no_anomaly` already tolerated 2% of the services lagging, which is about 80 late hosts.
