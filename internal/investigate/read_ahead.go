@@ -105,11 +105,11 @@ func (u readAheadUse) claimRead(key xxh3.Uint128) (early *earlyRead, isNew bool)
 // startReadAhead starts the later reads of a search whose scope is small, and healthy according to the record.
 func (a *screenStage) startReadAhead(ctx context.Context) {
 	use, _ := ctx.Value(readAheadKey{}).(readAheadUse)
-	if use.readAhead == nil || use.isStarted() || a.record == nil || !a.request.Symptom.IsZero() {
+	if use.readAhead == nil || a.record == nil || !a.request.Symptom.IsZero() {
 		return
 	}
 	predicted := a.predictScope(a.record)
-	if predicted == nil {
+	if predicted == nil || predicted.needsShorterWindow() { // The stage calls this again with that window.
 		return
 	}
 	use.mutex.Lock()

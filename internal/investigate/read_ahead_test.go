@@ -70,3 +70,18 @@ func TestRecordPredictsAllLaterReadsOfAHealthyScope(t *testing.T) {
 		f.record = record
 	}
 }
+
+func TestNewestTimeOfATenantComesFromTheRollupsOrElseTheRows(t *testing.T) {
+	t.Parallel()
+	fleet := testFleet{seed: 1, instrumentation: peerNames, window: time.Minute}
+	fleet.generateRows()
+	f := newAnalyzedFleet(t, &fleet)
+	f.runTick(fleet.window)
+	r, lastCellStart := &scopeReader{reader: reader{f.engine, f.getSnapshot()}, record: f.record}, model.FloorTime(f.getEnd(), 10*second)-10*second
+	if actual, err := r.findNewestTime(t.Context(), lastCellStart+10*second); actual != lastCellStart || err != nil {
+		t.Errorf("time=%d error=%v, expected the start of the last cell, %d", actual, err, lastCellStart)
+	}
+	if actual, err := r.findNewestTime(t.Context(), lastCellStart+hour); actual <= lastCellStart || actual > f.getEnd()+minute || err != nil {
+		t.Errorf("time=%d error=%v after a silence, expected that of the last record, near %d", actual, err, f.getEnd())
+	}
+}

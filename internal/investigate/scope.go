@@ -35,7 +35,7 @@ func (a *screenStage) screenScope(ctx context.Context) error {
 	}
 	if a.getExtent().End < end {
 		// The newest record of the whole tenant counts, because a service that has crashed sends none.
-		newest, err := a.findRecordTime(ctx, model.TimeRange{End: end}, query.OrderDescending)
+		newest, err := a.findNewestTime(ctx, end)
 		if err != nil {
 			return err
 		}
@@ -65,6 +65,13 @@ func (a *screenStage) screenScope(ctx context.Context) error {
 	return nil
 }
 
+// needsShorterWindow reports whether screenScope replaces the default window, because the scope has little data.
+func (a *scopeReader) needsShorterWindow() bool {
+	current := a.windows.current
+	return a.request.Current.IsZero() && a.windows.baseline.IsEmpty() && current.End-current.Start == defaultCurrentNanos &&
+		current.End-a.getExtent().Start < 2*defaultCurrentNanos
+}
+
 func (a *scopeReader) getExtent() (extent model.TimeRange) {
 	for service := range a.scope.IterateFindings() {
 		extent = extent.Union(service.Extent)
@@ -89,6 +96,23 @@ func (a *screenStage) shortenLongWindow(ctx context.Context) error {
 	a.windows, a.omissions = windows, append(a.omissions,
 		"No record precedes the current window, so its first records were the baseline, and were not examined.")
 	return a.screenHealth(ctx)
+}
+
+// findNewestTime returns the time of the tenant's last record before endNanos, or any time in the last cell if that has one. The
+// rollups of its busiest service usually show that, without a query of every node.
+func (a *scopeReader) findNewestTime(ctx context.Context, endNanos int64) (int64, error) {
+	if a.record != nil && len(a.record.Fleet.Services) > 0 {
+		busiest := slices.MaxFunc(a.record.Fleet.Services, func(left, right *detect.Findings) int {
+			return cmp.Compare(left.Rates[model.Traces], right.Rates[model.Traces])
+		})
+		grid := summary.NewGrid(model.TimeRange{Start: endNanos - summary.BucketNanos, End: endNanos}, summary.BucketNanos)
+		services, err := callerStep.runOnOwners(ctx, a.reader,
+			servicesTask{Services: []string{busiest.Service}, Layout: cellLayout{Grids: summary.Grids{grid}}})
+		if err != nil || len(services) > 0 && services[0].Rates[model.Traces] > 0 {
+			return grid.StartNanos, err
+		}
+	}
+	return a.findRecordTime(ctx, model.TimeRange{End: endNanos}, query.OrderDescending)
 }
 
 // findRecordTime returns the time of the tenant's first record of times in the given order, or 0.
