@@ -38,23 +38,21 @@ func (r reader) prefetchTotals(ctx context.Context, record *analysis.Record) err
 	if len(record.Fleet.Services) <= smallScopeSize {
 		return nil
 	}
-	return r.prefetchOnReplicas(ctx, servicesTask{
-		Partitions: rollup.ListPartitions(),
-		Layout:     cellLayout{Grids: summary.Grids{selectCurrentTotals(record.Current, record.Current.End)}},
-	}, vectorStep, vectorStep)
+	cells := selectCurrentTotals(record.Current, record.Current.End)
+	task := servicesTask{Partitions: rollup.ListPartitions(), Layout: cellLayout{Grids: summary.Grids{cells}}}
+	_, err := vectorStep.dispatchTask(ctx, r, task, prefetchHedgeDelay)
+	return err
 }
 
-// prefetchOnReplicas runs ownerStep on the owners of task, and then standbyStep on their standbys.
-func (r reader) prefetchOnReplicas(
-	ctx context.Context, task servicesTask, ownerStep, standbyStep remoteStep[struct{}],
-) error {
-	if _, err := ownerStep.dispatchTask(ctx, r, task, prefetchHedgeDelay); err != nil || r.Transport == nil {
+// prefetchOnReplicas runs the queries of task on their owners, and then copies the rows to the standbys.
+func (r reader) prefetchOnReplicas(ctx context.Context, task servicesTask) error {
+	if _, err := evidencePrefetchStep.dispatchTask(ctx, r, task, prefetchHedgeDelay); err != nil || r.Transport == nil {
 		return err
 	}
 	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
 	parts := r.divideTask(task)
 	return admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) error {
-		_, _ = standbyStep.runOnStandbys(ctx, r, parts[index]) // Only a hedge needs its result.
+		_, _ = evidenceCopyStep.runOnStandbys(ctx, r, parts[index]) // Only a hedge needs its result.
 		return nil
 	})
 }
@@ -77,7 +75,7 @@ func (r reader) prefetchEvidence(ctx context.Context, record, previous *analysis
 			return err
 		})
 		if err == nil && len(batch.task.Services) > 0 {
-			err = r.prefetchOnReplicas(ctx, batch.task, evidencePrefetchStep, evidenceCopyStep)
+			err = r.prefetchOnReplicas(ctx, batch.task)
 		}
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -94,12 +95,18 @@ func (r reader) retestEpisodes(
 // in a loss, which takes many times as long to examine. previous can be nil.
 func (r reader) findDeliveredEnd(ctx context.Context, tick int64, previous *analysis.Record) (int64, error) {
 	const minLateShare = 0.75
+	isLate := func(entry coverage.Coverage) bool {
+		return entry.LaggingCount > entry.TimelyCount && entry.DeliveredWithoutStops > 0
+	}
+	if previous != nil && !previous.IsDelayed && !slices.ContainsFunc(previous.Coverage, isLate) {
+		return tick, nil // A delay that has begun since is still too short to matter.
+	}
 	entries, err := r.GetCoverage(ctx, r.snapshot, nil, model.TimeRange{Start: tick - defaultCurrentNanos, End: tick})
 	var lateEnds [model.SignalCount][]int64
 	var listedCounts [model.SignalCount]int
 	for index := range entries {
 		entry := &entries[index]
-		if listedCounts[entry.Signal]++; entry.LaggingCount > entry.TimelyCount && entry.DeliveredWithoutStops > 0 {
+		if listedCounts[entry.Signal]++; isLate(*entry) {
 			lateEnds[entry.Signal] = append(lateEnds[entry.Signal], entry.DeliveredWithoutStops)
 		}
 	}

@@ -25,6 +25,7 @@ func (n *node) createAnalysisStore() {
 func (n *node) createAnalyzer() {
 	n.analyzer = analyzer.New(analyzer.Options{
 		Engine: n.investigations.Engine, Store: n.analyses, Logger: n.options.Logger, Registerer: n.registry,
+		GetLoad:     n.admission.GetClusterLoad,
 		GetSealTime: func() int64 { return cmp.Or(n.control.State().GetNewestEpoch(), &catalog.Epoch{}).SealedAt },
 	})
 }

@@ -37,8 +37,10 @@ type Options struct {
 	Store  *analysisstore.Store[*analysis.Record]
 	// GetSealTime returns the catalog.Epoch.SealedAt of the newest epoch, or 0.
 	GetSealTime func() int64
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer // Optional.
+	// GetLoad is admission.Controller.GetClusterLoad.
+	GetLoad    func() admission.ClusterLoad
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer // Optional.
 }
 
 // Analyzer is safe for concurrent use.
@@ -84,7 +86,7 @@ func (a *Analyzer) Run(ctx context.Context) {
 		if tick > lastTick {
 			lastTick = tick
 			for _, tenant := range a.census.listActiveTenants() {
-				startExclusive(&tasks, &a.analyzing, tenant, func() { a.runTick(ctx, &tasks, tenant, tick) })
+				startExclusive(&tasks, &a.analyzing, tenant, func() { a.runDueTicks(ctx, &tasks, tenant, tick) })
 			}
 		}
 		if admission.Sleep(ctx, max(time.Duration(nextSeal-sealedAt)-pollLead, minPollInterval)) != nil {
@@ -119,14 +121,22 @@ func (a *Analyzer) runTask(ctx context.Context, tenant string, task func(context
 	}
 }
 
+// runDueTicks runs tick, and then at once the latest that has become due meanwhile.
+func (a *Analyzer) runDueTicks(ctx context.Context, tasks *sync.WaitGroup, tenant string, tick int64) {
+	for lastTick := int64(0); tick > lastTick && ctx.Err() == nil; tick, _ = investigate.GetTick(a.GetSealTime()) {
+		lastTick = tick
+		a.runTick(ctx, tasks, tenant, tick)
+	}
+}
+
 func (a *Analyzer) runTick(ctx context.Context, tasks *sync.WaitGroup, tenant string, tick int64) {
 	if !a.Store.WaitForTurn(ctx, tenant, tick) {
 		return
 	}
 	startTime := time.Now()
-	// While ingest needs the processors, the ticks take at most half of the time, and no evidence is prefetched.
+	// While ingest needs the processors of half of the nodes, the ticks take half of the time, and prefetch nothing.
 	defer func() {
-		if admission.GetLoad(ctx).WasBehind {
+		if a.GetLoad().IsStarved() {
 			_ = admission.Sleep(ctx, time.Since(startTime)) // Run checks ctx.
 		}
 	}()
@@ -136,7 +146,7 @@ func (a *Analyzer) runTick(ctx context.Context, tasks *sync.WaitGroup, tenant st
 			return err
 		}
 		return a.publishRecord(tickContext, snapshot, func(record, previous *analysis.Record) {
-			if !admission.GetLoad(ctx).IsBehind() {
+			if !a.GetLoad().IsStarved() {
 				prefetch := func() { a.prefetchEvidence(ctx, snapshot, record, previous) }
 				startExclusive(tasks, &a.prefetching, tenant, prefetch)
 			}
