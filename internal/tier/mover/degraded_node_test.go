@@ -2,6 +2,7 @@ package mover
 
 import (
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -23,6 +24,27 @@ func TestDegradedNodeGetsNoNewFilesAndPlansNothing(t *testing.T) {
 	}
 	if degradedNode.isPlanner() {
 		t.Error("the degraded node is the planner")
+	}
+}
+
+// A degraded node is far below its share because it gets no new files. It is also the emptiest node of its zone, which
+// must not keep the next one from its share.
+func TestRebalancingSkipsDegradedNode(t *testing.T) {
+	config := nodeConfig{roles: catalog.RoleHot, capacityBytes: 1 << 26}
+	c := newTestCluster(t, longHotAge, repeatNode(3, config)...)
+	degradedNode := c.nodes[2]
+	c.mustCommit(catalog.Command{Degrade: &catalog.DegradeCommand{
+		Nodes: map[model.NodeID]catalog.Degradation{degradedNode.NodeID: {Reason: "slow"}},
+	}})
+	const partCount = 40
+	c.createRewrittenParts(partCount)
+	c.advanceTime(time.Hour)
+	addedNode := c.addNode(config)
+	c.waitUntil("the new node has most of its share", func() bool {
+		return len(addedNode.listLocalCopies()) >= partCount*placer.MinFileCount/4*2/3
+	})
+	if copyCount := len(degradedNode.listLocalCopies()); copyCount > 0 {
+		t.Errorf("the degraded node has copy_count=%d, expected 0", copyCount)
 	}
 }
 

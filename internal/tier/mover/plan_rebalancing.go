@@ -42,9 +42,15 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 		}
 	}
 	meanLoad := float64(totalBytes) / float64(max(totalCapacityBytes, 1))
-	// Only the emptiest node of each zone can be the best target.
+	// Only the emptiest node of each zone can be the best target, unless it is slow and another is not.
+	getSlowRank := func(node *catalog.Node) int {
+		if p.isSlow(node) {
+			return 1
+		}
+		return 0
+	}
 	slices.SortFunc(tierPlacement.Nodes, func(left, right *catalog.Node) int {
-		return cmp.Or(cmp.Compare(left.Zone, right.Zone),
+		return cmp.Or(cmp.Compare(left.Zone, right.Zone), cmp.Compare(getSlowRank(left), getSlowRank(right)),
 			cmp.Compare(tierPlacement.GetLoad(left, 0), tierPlacement.GetLoad(right, 0)))
 	})
 	targets := slices.CompactFunc(tierPlacement.Nodes, func(left, right *catalog.Node) bool {
@@ -72,6 +78,12 @@ func (p *pass) planRebalancing(tier model.Tier, diskParts []*catalog.Part) {
 			clear(hasMove)
 		}
 	}
+}
+
+// isSlow reports whether placer.Placer.ChooseNode avoids node for new files. Such a node falls below its share on
+// purpose, so it gets no files to even out the loads.
+func (p *pass) isSlow(node *catalog.Node) bool {
+	return node.IsDegraded() || p.placement.IsBehind(node.ID)
 }
 
 // fileNodes has the node and the tier of each file of a part.
@@ -119,7 +131,7 @@ func (p *pass) chooseRebalancing(
 		for _, target := range targets {
 			gain := p.placement.ScoreNode(target, location.Tier, others) - p.placement.ScoreNode(source,
 				location.Tier, others)
-			evensLoads := tierPlacement.GetLoad(target, 0) < underloadedFraction*meanLoad &&
+			evensLoads := !p.isSlow(target) && tierPlacement.GetLoad(target, 0) < underloadedFraction*meanLoad &&
 				tierPlacement.GetLoad(source, 0) > meanLoad &&
 				tierPlacement.GetLoad(target, entry.SizeBytes) <= tierPlacement.GetLoad(source, -entry.SizeBytes)
 			_, holdsCopy := placer.FindLocation(entry.Locations, target.ID)
