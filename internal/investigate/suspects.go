@@ -50,8 +50,9 @@ func (p *projection) searchSuspects(ctx context.Context) (further furtherCauses,
 		return cmp.Or(cmp.Compare(right.Evidence, left.Evidence), cmp.Compare(left.Service, right.Service))
 	})
 	if len(suspects) > maxSearchedSuspects {
-		further.omissions = []string{fmt.Sprintf("%d more services, such as %s, are worse than in the baseline. A request "+
-			"about each would decide.", len(suspects)-maxSearchedSuspects, suspects[maxSearchedSuspects].Service)}
+		further.omissions = []string{fmt.Sprintf(
+			"%d more services, such as %s, are worse than in the baseline. A request about each would decide.",
+			len(suspects)-maxSearchedSuspects, suspects[maxSearchedSuspects].Service)}
 	}
 	searches := make([]search, min(len(suspects), maxSearchedSuspects))
 	p.searchedSuspects.Add(float64(len(searches)))
@@ -79,8 +80,8 @@ func (p *projection) searchSuspects(ctx context.Context) (further furtherCauses,
 	return further, nil
 }
 
-// lacksBaseline reports whether so many services cannot be compared that only a search states the gaps. An episode's own
-// figures need a baseline, so this matters without one.
+// lacksBaseline reports whether so many services cannot be compared that only a search states the gaps. An episode's
+// own figures need a baseline, so this matters without one.
 func (p *projection) lacksBaseline(suspects []suspect) bool {
 	const minShareDivisor = 10
 	count := 0
@@ -92,8 +93,8 @@ func (p *projection) lacksBaseline(suspects []suspect) bool {
 	return len(p.episodes) == 0 && minShareDivisor*count >= len(p.scope.Services)
 }
 
-// listEndedSuspects returns the services of a large scope whose degradation in the request's window has ended without an
-// episode. Among thousands, some service has usually had a burst, so beside an episode only a gross one is searched.
+// listEndedSuspects returns the services of a large scope whose degradation in the request's window has ended without
+// an episode. Among thousands, some service has usually had a burst, so beside an episode only a gross one is searched.
 func (p *projection) listEndedSuspects() (suspects []suspect) {
 	for _, symptom := range p.record.Ended {
 		isListed := slices.ContainsFunc(suspects, func(other suspect) bool { return other.Service == symptom.Service })
@@ -111,8 +112,12 @@ func (p *projection) listEndedSuspects() (suspects []suspect) {
 func (p *projection) hasCause(plan *report.CausePlan, others []*report.CausePlan) bool {
 	diagnosis := plan.GetDiagnosis()
 	return p.isMember(diagnosis.GetSymptom().Service) ||
-		slices.ContainsFunc(p.episodes, func(episode *analysis.Restriction) bool { return episode.Diagnosis.Service == diagnosis.Service }) ||
-		slices.ContainsFunc(others, func(other *report.CausePlan) bool { return other.GetDiagnosis().Service == diagnosis.Service })
+		slices.ContainsFunc(p.episodes, func(episode *analysis.Restriction) bool {
+			return episode.Diagnosis.Service == diagnosis.Service
+		}) ||
+		slices.ContainsFunc(others, func(other *report.CausePlan) bool {
+			return other.GetDiagnosis().Service == diagnosis.Service
+		})
 }
 
 // isExplained reports whether an episode accounts for candidate, or the analysis has judged it by the same threshold.
@@ -166,8 +171,8 @@ func (p *projection) listRecordedSuspects(minEvidence float64) (suspects []suspe
 
 var suspectStep = remoteStep[suspect]{"investigate.suspects.1", reader.examineSuspects}
 
-// examineSuspects runs the detectors on task.Layout. If task.Argument has a result of layOutTotals, they examine only the
-// services whose totals differ there.
+// examineSuspects runs the detectors on task.Layout. If task.Argument has a result of layOutTotals, they examine only
+// the services whose totals differ there.
 func (r reader) examineSuspects(ctx context.Context, task servicesTask) (suspects []suspect, err error) {
 	if len(task.Argument) > 0 {
 		totalsTask := servicesTask{Services: task.Services, Partitions: task.Partitions, MinEvidence: task.MinEvidence}
@@ -203,7 +208,8 @@ func (r reader) examineSuspects(ctx context.Context, task servicesTask) (suspect
 	return suspects, nil
 }
 
-// findSuspect omits the absences with an onset. Those can be late records, which the analysis has told by their coverage.
+// findSuspect omits the absences with an onset. Those can be late records, which the analysis has told by their
+// coverage.
 func findSuspect(findings *detect.Findings) suspect {
 	found := suspect{Service: findings.Service}
 	for _, symptom := range findings.Symptoms {
