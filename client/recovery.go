@@ -23,7 +23,7 @@ type Recovery struct {
 	Shards        []RecoveredShard `json:"shards"`
 	LostParts     TierUsage        `json:"lost_parts"`
 	LostPartRows  int64            `json:"lost_part_rows"`
-	// LosesBatchIndex means that a resend is compared with the stored records instead.
+	// LosesBatchIndex means that a resend can report surviving records as rejected.
 	LosesBatchIndex bool          `json:"loses_batch_index"`
 	Gaps            []RecoveryGap `json:"gaps"`
 	// SilentHolders are further nodes that do not answer, and without which some parts are unreadable.

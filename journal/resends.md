@@ -1,5 +1,7 @@
 # One decision for resends
 
+This describes 0.6.0. In 0.7.0, [only the identity decides](identity-decides-duplicates.md).
+
 ## Problem
 
 `duplicate` must mean that the rows are there, and an exact retry must be stored once. The batch index says only that a batch was once applied. Release 0.5.0

@@ -1540,7 +1540,7 @@ components:
         shards: {type: array, items: {$ref: '#/components/schemas/RecoveredShard'}}
         lost_parts: {$ref: '#/components/schemas/Usage'}
         lost_part_rows: {type: integer, format: int64}
-        loses_batch_index: {type: boolean, description: A resend is compared with the stored records instead.}
+        loses_batch_index: {type: boolean, description: A resend can report surviving records as rejected.}
         gaps: {type: array, items: {$ref: '#/components/schemas/RecoveryGap'}}
         silent_holders: {type: array, items: {type: string}, description: Further nodes that do not answer and have the only copies of parts.}
         later_restore_point: {type: string, format: date-time, description: Of a backup that the lost nodes have written since their last contact.}

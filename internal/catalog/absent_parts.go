@@ -22,14 +22,12 @@ const (
 type Absence struct {
 	FirstEpoch model.EpochNumber `cbor:",omitempty"` // Zero if the part has never been absent.
 	EndEpoch   model.EpochNumber `cbor:",omitempty"` // Exclusive. Zero until the object returns.
-	// ResendEpoch is zero unless other parts can have rows of this one. Their AllRowsEpoch is then at least this, and the
-	// part returns only by a ComparedPart.
+	// ResendEpoch is zero unless release 0.6.0 has stored a resend of its rows. It then returns only by a ComparedPart.
 	ResendEpoch model.EpochNumber `cbor:",omitempty"`
-	// ReturnIndex is the catalog index from which a part with a ResendEpoch awaits its comparison, or zero. No resend may
-	// store its rows meanwhile.
+	// ReturnIndex is the catalog index from which a part with a ResendEpoch awaits that command, or zero.
 	ReturnIndex uint64 `cbor:",omitempty"`
-	// HasUntimedResend means that such rows can have other times, and IsFinal that some differ only in those. The part
-	// then gets a ReturnIndex only with AcceptsDuplicates, which clears both.
+	// IsFinal means that a resend can have stored its rows again, so that it returns only with AcceptsDuplicates. Only
+	// release 0.6.0 sets HasUntimedResend.
 	HasUntimedResend, IsFinal bool `cbor:",omitempty"`
 	// EarlierRanges are the previous absences that had a readable epoch when this one began. An update replaces the slice.
 	EarlierRanges []epochRange `cbor:",omitempty"`
@@ -79,7 +77,8 @@ type AbsenceCommand struct {
 	Compared *ComparedPart `cbor:",omitempty"`
 }
 
-// ComparedPart ends the absence of a part whose rows have been compared with those of the resends.
+// ComparedPart ends the absence of a part with a ReturnIndex. Only release 0.6.0 sets more than that and ID, after it
+// has compared the rows with those of the resends.
 type ComparedPart struct {
 	ID          model.PartID
 	ReturnIndex uint64 // That of its Absence before the comparison.

@@ -68,7 +68,7 @@ func (c *contents) importMetadata(metadata *BackupMetadata) {
 	importTime := c.getImportTime()
 	// Nothing tells when the source cluster ended, or whether its senders will resend all that it has lost.
 	lostTimes := model.TimeRange{Start: metadata.Sharding.EndTime, End: importTime}
-	c.addLosses(append(slices.Clip(metadata.Losses), Loss{Times: lostTimes})...)
+	c.importLosses(metadata.Losses, lostTimes)
 	shardings := slices.Concat(c.FormerShardings, metadata.FormerShardings)
 	// A shard that had not reported can have made RestorePoint.Time much older than the batches of the others.
 	shardings = append(shardings, Sharding{metadata.Sharding.ShardCount, max(metadata.Sharding.EndTime, importTime)})

@@ -16,6 +16,13 @@ type Loss struct {
 	// Times has the times of those records or, if they are unknown, of their arrival.
 	Times      model.TimeRange
 	FirstEpoch model.EpochNumber // Earlier epochs do not have the loss.
+	// HasNoKeys means that no batch index file has a key of those records, or that an absent part stands for them.
+	// IsImported marks a loss that a backup has stated. Both need model.Version070.
+	HasNoKeys, IsImported bool `cbor:",omitempty"`
+}
+
+func (l Loss) overlaps(tenant string, times model.TimeRange) bool {
+	return (l.Tenant == "" || l.Tenant == tenant) && l.Times.Overlaps(times)
 }
 
 // ListLosses returns the periods in which epoch can lack acknowledged records of tenant, disjoint and in ascending
@@ -44,8 +51,29 @@ func (e RecoveryEffects) Combine(next RecoveryEffects) RecoveryEffects {
 	return e
 }
 
-// addLosses states losses from the next epoch on.
-func (c *contents) addLosses(losses ...Loss) {
+// addLosses states losses with HasNoKeys from the next epoch on.
+func (c *contents) addLosses(losses ...Loss) { c.appendLosses(losses, Loss{HasNoKeys: true}) }
+
+// importLosses states those of a backup, and lostTimes, which follow its restore point.
+func (c *contents) importLosses(losses []Loss, lostTimes model.TimeRange) {
+	if c.ClusterVersion < model.Version070 {
+		c.addLosses(append(slices.Clip(losses), Loss{Times: lostTimes})...)
+		return
+	}
+	for _, hasNoKeys := range []bool{false, true} {
+		selectedLosses := slices.DeleteFunc(slices.Clone(losses), func(loss Loss) bool {
+			return loss.HasNoKeys != hasNoKeys
+		})
+		c.appendLosses(selectedLosses, Loss{HasNoKeys: hasNoKeys, IsImported: true})
+	}
+	c.addLosses(Loss{Times: lostTimes})
+}
+
+// appendLosses states losses from the next epoch on, with the flags of template.
+func (c *contents) appendLosses(losses []Loss, template Loss) {
+	if c.ClusterVersion < model.Version070 {
+		template = Loss{}
+	}
 	if losses = mergeLosses(losses); len(losses) > maxTenantLossCount {
 		for index := range losses {
 			losses[index].Tenant = ""
@@ -53,7 +81,9 @@ func (c *contents) addLosses(losses ...Loss) {
 		losses = mergeLosses(losses)
 	}
 	for index := range losses {
-		losses[index].FirstEpoch = c.getNextEpochNumber()
+		loss := &losses[index]
+		loss.FirstEpoch = c.getNextEpochNumber()
+		loss.HasNoKeys, loss.IsImported = template.HasNoKeys, template.IsImported
 	}
 	c.Losses = slices.Concat(c.Losses, losses)
 }

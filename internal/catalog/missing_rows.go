@@ -1,9 +1,13 @@
 package catalog
 
 import (
+	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // A batch index file and the rows of its batches have separate copies and lifetimes. This file tells a shard where
@@ -77,35 +81,108 @@ func (s *scalars) listUnrecordedLostIndexes() (indexes []LostIndex) {
 	return indexes
 }
 
-// RowPresence is what the catalog knows about the flushed rows of a time range.
-type RowPresence uint8
+// HasOnlyFiles reports whether no selected row can have been removed, or can have only an object, whose damage or loss
+// only a request shows. rows must have one signal.
+func (s *State) HasOnlyFiles(rows Selector) bool {
+	return rows.Times.IsEmpty() || s.GetRemovalStamp(rows.Tenant, rows.Signals[0], rows.Times) == 0 &&
+		!slices.ContainsFunc(s.ListLiveParts(rows), func(part *Part) bool {
+			return len(part.Locations) == 0 || part.IsAbsent() || part.GetTier() == model.Cold
+		})
+}
 
-// The values ascend with the risk.
-const (
-	RowsHaveFiles RowPresence = iota
-	// RowsCanBeDamaged means that some have only an object, whose damage or loss only a read shows.
-	RowsCanBeDamaged
-	// RowsCanBeRemoved means that retention, a recovery or an abandoned node has removed rows of that range.
-	RowsCanBeRemoved
-)
+// RemovalStamp changes with each loss in a time range, and with each change of the retention that can admit its expired
+// rows again. It is zero for a range without a loss or an expiry, and differs between clusters.
+type RemovalStamp uint64
 
-// GetRowPresence returns the RowPresence of a signal of tenant within times.
-func (s *State) GetRowPresence(tenant string, signal model.Signal, times model.TimeRange) (presence RowPresence) {
-	if times.IsEmpty() {
-		return RowsHaveFiles
-	}
-	if current := s.getScalars(); times.Start < current.getExpiredTimes(tenant)[signal] || current.hasLoss(tenant, times) {
-		return RowsCanBeRemoved
-	}
-	for _, part := range s.ListLiveParts(Selector{Tenant: tenant, Signals: []model.Signal{signal}, Times: times}) {
-		if len(part.Locations) == 0 || part.IsAbsent() {
-			return RowsCanBeRemoved
-		}
-		if part.GetTier() == model.Cold {
-			presence = RowsCanBeDamaged
+// GetRemovalStamp returns that of a signal of tenant within times.
+func (s *State) GetRemovalStamp(tenant string, signal model.Signal, times model.TimeRange) RemovalStamp {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var lastLossNumber, retentionCount uint64 // Losses are only appended, so a new one has a higher number.
+	for index, loss := range s.Losses {
+		if loss.overlaps(tenant, times) {
+			lastLossNumber = uint64(index) + 1
 		}
 	}
-	return presence
+	if !times.IsEmpty() && times.Start < s.getExpiredTimes(tenant)[signal] {
+		retentionCount = s.RetentionChangeCount + 1
+	}
+	if lastLossNumber+retentionCount == 0 {
+		return 0
+	}
+	return RemovalStamp(xxh3.Hash(wire.AppendUvarints(nil, s.Cluster.ID, lastLossNumber, retentionCount)) | 1)
+}
+
+// RowInventory is where the selected rows of a signal can be, and where they can have been removed while their keys
+// remain.
+type RowInventory struct {
+	AbsentParts      []*Part
+	survivingParts   []*Part
+	rows             Selector
+	removedTimes     []model.TimeRange
+	timesWithoutKeys []model.TimeRange // Of the losses with HasNoKeys.
+}
+
+// BuildRowInventory returns that of the rows that were committed through lastEpoch. rows must have one signal. It must
+// have no services, because a mask or another decoder version can have changed the service of a stored row.
+func (s *State) BuildRowInventory(rows Selector, lastEpoch model.EpochNumber) RowInventory {
+	inventory := RowInventory{rows: rows}
+	for _, part := range s.ListLiveParts(rows) {
+		switch {
+		case !part.CanHaveRowsThrough(lastEpoch):
+		case part.IsAbsent():
+			inventory.AbsentParts = append(inventory.AbsentParts, part)
+		default:
+			inventory.survivingParts = append(inventory.survivingParts, part)
+			if len(part.Locations) == 0 {
+				inventory.removedTimes = append(inventory.removedTimes, part.Times)
+			}
+		}
+	}
+	current := s.getScalars() // After the parts, so that it has the removal of each that the list lacks.
+	inventory.removedTimes = append(inventory.removedTimes,
+		model.TimeRange{Start: math.MinInt64, End: current.getExpiredTimes(rows.Tenant)[rows.Signals[0]]})
+	for _, loss := range current.Losses {
+		switch {
+		case !loss.overlaps(rows.Tenant, rows.Times):
+		case loss.HasNoKeys:
+			inventory.timesWithoutKeys = append(inventory.timesWithoutKeys, loss.Times)
+		default:
+			inventory.removedTimes = append(inventory.removedTimes, loss.Times)
+		}
+	}
+	return inventory
+}
+
+// AddLossesWithoutKeys makes every loss count for CanBeRemoved, as a key requires whose rows are in another flush.
+func (i *RowInventory) AddLossesWithoutKeys() {
+	i.removedTimes = append(i.removedTimes, i.timesWithoutKeys...)
+}
+
+// KeepRestoredParts removes the parts that cannot be from a backup.
+func (i *RowInventory) KeepRestoredParts() {
+	// A merge gives FinalLevel to the outputs of an imported flush, and any manifest file can list restored parts.
+	isOwn := func(part *Part) bool {
+		return part.Level != FinalLevel && part.Kind != Manifest && !part.IsImportedFlush()
+	}
+	i.AbsentParts = slices.DeleteFunc(i.AbsentParts, isOwn)
+	i.survivingParts = slices.DeleteFunc(i.survivingParts, isOwn)
+}
+
+// CanSurvive reports whether a part that is not lost can have a row within times.
+func (i *RowInventory) CanSurvive(times model.TimeRange) bool {
+	return i.matchesAny(i.survivingParts, times)
+}
+
+// CanBeRemoved reports whether a row within times can be expired or lost, although a batch index file has its key.
+func (i *RowInventory) CanBeRemoved(times model.TimeRange) bool {
+	return slices.ContainsFunc(i.removedTimes, times.Overlaps) || i.matchesAny(i.AbsentParts, times)
+}
+
+func (i *RowInventory) matchesAny(parts []*Part, times model.TimeRange) bool {
+	rows := i.rows
+	rows.Times = times
+	return slices.ContainsFunc(parts, rows.Matches)
 }
 
 // ListLiveParts returns the live parts and manifest files that can have selected rows.
@@ -125,31 +202,29 @@ func (p *Part) CanHaveRowsThrough(epoch model.EpochNumber) bool {
 	return p.Kind == Manifest || p.GetFirstCommitEpoch() <= epoch
 }
 
-func (s *scalars) hasLoss(tenant string, times model.TimeRange) bool {
-	return slices.ContainsFunc(s.Losses, func(loss Loss) bool {
-		return (loss.Tenant == "" || loss.Tenant == tenant) && loss.Times.Overlaps(times)
+// HasLosses reports whether any tenant has a Loss.
+func (s *State) HasLosses() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.Losses) > 0
+}
+
+// PrecedesLoss reports whether a loss within the times of a batch index file was stated after its commit.
+func (s *State) PrecedesLoss(file *Part) bool {
+	return slices.ContainsFunc(s.getScalars().Losses, func(loss Loss) bool {
+		return file.BeginEpoch <= loss.FirstEpoch && loss.Times.Overlaps(file.Times)
 	})
 }
 
-// CanLackBatch reports whether the key of a batch with rows in times can be gone together with those rows, although its
-// stream has passed its sequence number: both have expired, or a recovery has discarded their flush.
-func (s *State) CanLackBatch(tenant string, signal model.Signal, times model.TimeRange) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return !times.IsEmpty() && times.Start < s.getExpiredTimes(tenant)[signal] ||
-		s.hasDiscardedRows(times) && s.hasLoss(tenant, times)
-}
-
-// CanHaveLostParts reports whether a recovery or an accepted loss has given up flushed rows of a signal of tenant in times.
-func (s *State) CanHaveLostParts(tenant string, signal model.Signal, times model.TimeRange) bool {
+// CanHaveDiscardedFlush reports whether a recovery can have removed the key of a batch together with its rows in times,
+// although its stream has passed its sequence number. A backup has the losses of its cluster, but not their causes.
+func (s *State) CanHaveDiscardedFlush(tenant string, times model.TimeRange) bool {
 	current := s.getScalars()
-	return current.hasLoss(tenant, times) && (current.hasDiscardedRows(times) || slices.ContainsFunc(
-		s.ListLiveParts(Selector{Tenant: tenant, Signals: []model.Signal{signal}, Times: times}), (*Part).IsAbsent))
-}
-
-func (s *scalars) hasDiscardedRows(times model.TimeRange) bool {
-	return slices.ContainsFunc(s.Recoveries, func(record recovery) bool {
+	hasDiscardedRows := slices.ContainsFunc(current.Recoveries, func(record recovery) bool {
 		return slices.ContainsFunc(record.DiscardedTimes, times.Overlaps)
+	})
+	return slices.ContainsFunc(current.Losses, func(loss Loss) bool {
+		return loss.overlaps(tenant, times) && (hasDiscardedRows || loss.IsImported)
 	})
 }
 

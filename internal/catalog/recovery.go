@@ -77,6 +77,8 @@ type RecoveryEffects struct {
 	LosesReadableParts bool
 
 	discardedTimes []model.TimeRange
+	indexedLosses  []Loss  // Those of Losses whose keys can remain. It is empty before model.Version070.
+	voidedIndexes  []*Part // See listVoidedIndexes.
 }
 
 // PreviewRecovery returns the effects that command would have now. The shards must exist.
@@ -88,19 +90,28 @@ func (s *State) PreviewRecovery(command *RecoverCommand) RecoveryEffects {
 
 func (c *contents) previewRecovery(command *RecoverCommand) (effects RecoveryEffects) {
 	var discarded []Loss
-	for _, part := range c.listLostParts(command) {
+	lostParts, indexesByShard := c.listLostParts(command), c.groupIndexesByShard()
+	for _, part := range lostParts {
 		effects.LosesReadableParts = effects.LosesReadableParts || !part.IsMerged
 		if !part.IsLive() {
 			continue
 		}
 		effects.LostParts.add(part)
-		effects.LosesBatchIndex = effects.LosesBatchIndex || part.Kind == BatchIndex
+		files, isVoided := c.listVoidedIndexes(part, indexesByShard[part.Log.Shard], command.WallTime)
+		effects.voidedIndexes = append(effects.voidedIndexes, files...)
 		for _, segment := range part.Segments {
+			if !isVoided && c.ClusterVersion >= model.Version070 {
+				effects.indexedLosses = append(effects.indexedLosses,
+					Loss{Tenant: segment.Tenant, Times: segment.Times})
+			}
 			effects.LostRowCount += segment.RowCount
 			effects.Losses = append(effects.Losses, Loss{Tenant: segment.Tenant, Times: segment.Times})
 			discarded = append(discarded, Loss{Times: segment.Times})
 		}
 	}
+	effects.LosesBatchIndex = slices.ContainsFunc(lostParts, func(part *Part) bool {
+		return part.Kind == BatchIndex && part.IsLive() && !slices.Contains(effects.voidedIndexes, part)
+	})
 	epoch := c.getNewestEpoch()
 	end := max(command.WallTime, epoch.SealedAt+1)
 	addLogLoss := func(shard model.ShardID, lacksSealedEntries bool) {
@@ -194,6 +205,10 @@ func (c *contents) applyRecovery(command *RecoverCommand) error {
 	}
 	effects := c.previewRecovery(command)
 	c.addLosses(effects.Losses...)
+	c.appendLosses(effects.indexedLosses, Loss{})
+	for _, file := range effects.voidedIndexes {
+		c.deletePart(file)
+	}
 	for _, id := range command.Nodes {
 		c.retireNode(id, Fenced)
 	}

@@ -7,7 +7,8 @@ import (
 )
 
 // RemovedRows is an object with the hashes of the resent rows that have replaced rows of one returned part. Each
-// replaces only one lost row, so the comparisons of other absent parts need them. It exists from model.Version060.
+// replaces only one lost row, so the comparisons of other absent parts need them. Only release 0.6.0 writes
+// and reads them. This file replays its commands.
 type RemovedRows struct {
 	// Segments, AllRowsEpoch and ResendEpoch are those of the returned part.
 	Segments                  []model.Segment
@@ -18,9 +19,9 @@ type RemovedRows struct {
 	Checksum  uint64 // XXH3 of the object.
 }
 
-// CanShareResends reports whether one resent row can equal a row of r and a different record of the absent part other.
+// canShareResends reports whether one resent row can equal a row of r and a different record of the absent part other.
 // If either part can have the resends of the other, their equal rows are one record.
-func (r *RemovedRows) CanShareResends(other *Part) bool {
+func (r *RemovedRows) canShareResends(other *Part) bool {
 	return r.AllRowsEpoch < other.Absence.ResendEpoch && other.AllRowsEpoch < r.ResendEpoch &&
 		slices.ContainsFunc(r.Segments, func(segment model.Segment) bool {
 			selector := Selector{Tenant: segment.Tenant, Signals: []model.Signal{segment.Signal}, Times: segment.Times}
@@ -34,7 +35,7 @@ func (s *State) ListRemovedRows() []RemovedRows { return s.getScalars().RemovedR
 // checkRemovedRows refuses a comparison that has missed the rows which a concurrent one has removed.
 func (c *contents) checkRemovedRows(compared *ComparedPart, input *Part) error {
 	for _, removed := range c.RemovedRows {
-		if removed.CanShareResends(input) && !slices.Contains(compared.KnownRemovals, removed.Object.Copy) {
+		if removed.canShareResends(input) && !slices.Contains(compared.KnownRemovals, removed.Object.Copy) {
 			return model.Errorf(model.CodeConflict, "part=%d was compared without the removed rows of copy=%d",
 				input.ID, removed.Object.Copy)
 		}

@@ -131,6 +131,9 @@ func (c *contents) setRetention(policy RetentionPolicy) {
 		c.startGracePeriod(c.Retention.Current)
 	}
 	c.Retention.Current = policy
+	if c.ClusterVersion >= model.Version070 {
+		c.RetentionChangeCount++
+	}
 }
 
 // startGracePeriod keeps the data that policy retains for Retention.Current.Grace.

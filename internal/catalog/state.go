@@ -68,6 +68,8 @@ type scalars struct {
 
 	SignalExpiries   map[string]signalExpiry  `cbor:",omitempty"` // An update replaces the map.
 	RetentionHistory []formerValue[Retention] `cbor:",omitempty"` // See recordRetention. An update replaces the slice.
+	// RetentionChangeCount counts the SetRetention commands from model.Version070. See RemovalStamp.
+	RetentionChangeCount uint64 `cbor:",omitempty"`
 
 	SpreadTenants  map[string]spreadTenant `cbor:",omitempty"` // An update replaces the map.
 	Losses         []Loss                  `cbor:",omitempty"` // An update replaces the slice.

@@ -78,7 +78,7 @@ func printRecoveryEffects(output io.Writer, recovery client.Recovery) {
 			parts.Files, recovery.LostPartRows, formatBytes(parts.Bytes))
 	}
 	if recovery.LosesBatchIndex {
-		fmt.Fprintln(output, "They include batch indexes, so a resend is compared with the stored records instead.")
+		fmt.Fprintln(output, "They include batch indexes, so a resend can report surviving records as rejected.")
 	}
 	if len(recovery.Gaps) > 0 {
 		fmt.Fprintln(output, "Records of these periods, and older ones that were acknowledged in them, can be lost.\n"+

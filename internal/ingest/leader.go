@@ -61,7 +61,6 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 		if err == nil {
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 			batch.IsUrgent = isInternal(stream.Tenant)
-			err = s.waitForImports(ctx, batch)
 		}
 		return batch, err
 	})

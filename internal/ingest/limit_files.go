@@ -63,7 +63,6 @@ func (s *Service) Run(ctx context.Context, logger *slog.Logger) {
 	for elapsedTime := historySaveInterval; !isStopping; elapsedTime += historySaveInterval {
 		isStopping = admission.Sleep(ctx, historySaveInterval) != nil
 		err := s.saveLimitFile(historyFileName, limitFile{Histories: s.listRecentHistories()})
-		err = errors.Join(err, s.saveRestoredMark())
 		if isStopping || elapsedTime%seriesSaveInterval == 0 {
 			err = errors.Join(err, s.saveLimitFile(seriesFileName, limitFile{SeriesHashes: s.series.listAllHashes()}))
 		}

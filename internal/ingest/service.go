@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -127,7 +126,6 @@ type Service struct {
 	series         *seriesLimiter
 	metrics        *metrics
 
-	isRestored     atomic.Bool // restoredFileName exists.
 	waitForCatalog func(context.Context) error
 }
 
@@ -152,7 +150,6 @@ func NewService(options Options) *Service {
 	s.startSeriesLimiter()
 	if options.Directory != "" {
 		s.loadLimits()
-		s.loadRestoredMark()
 	}
 	s.metrics = newMetrics(s)
 	options.Transport.HandleBorrowed(appendMethod, s.handleAppend)

@@ -208,7 +208,6 @@ func (n *node) createStorage() (err error) {
 		ColdHorizonPath: n.directory.getPath(coldHorizonFileName),
 		MergeDelay:      tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
 		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond), RefillDelay: tiers.RefillDelay,
-		FlushResends:              func(ctx context.Context) error { return n.shards.FlushResends(ctx) },
 		ObjectScrubBytesPerSecond: int64(tiers.ObjectScrubBytesPerSecond),
 	})
 	n.archive = archive.New(archive.Options{

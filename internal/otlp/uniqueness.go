@@ -63,12 +63,3 @@ func hasDerivedInstance(resource []byte) bool {
 			slices.Contains(strings.Split(string(attribute.Value.Bytes), ","), semconv.ServiceInstanceID)
 	})
 }
-
-// AreRowsUnique reports whether rows of b.Records would be a unique payload whatever their origins.
-func (b *Batch) AreRowsUnique(format Format, rows []uint32) bool {
-	var times timePrecision
-	for _, row := range rows {
-		times.add(b.Records.Times[row])
-	}
-	return len(rows) > 0 && (times.isUnique || format != FormatOTLP || b.Records.Signal == model.Traces)
-}

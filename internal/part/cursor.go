@@ -85,8 +85,7 @@ func (c *cursor) startPass(times model.TimeRange) {
 
 func (c *cursor) shouldCopy(blockIndex int) bool {
 	info := &c.reader.blocks[blockIndex]
-	return isWorthCopying(info, c.blockBytes[blockIndex]) && info.Times.Intersect(c.times) == info.Times &&
-		c.reader.OmittedRows[blockIndex] == nil
+	return isWorthCopying(info, c.blockBytes[blockIndex]) && info.Times.Intersect(c.times) == info.Times
 }
 
 func (c *cursor) selectMergedColumns(info *BlockInfo) []uint32 {
@@ -210,9 +209,6 @@ func (c *cursor) selectRows(blockIndex int, columnIndexes []uint32, chunks [][]b
 	rows := c.memory.indexes.take(info.RowCount)[:0]
 	for _, service := range c.selectServices(info) {
 		rows = append(rows, block.GetRowSequence(service.EndRow)[service.FirstRow:]...)
-	}
-	if isOmitted := c.reader.OmittedRows[blockIndex]; isOmitted != nil {
-		rows = slices.DeleteFunc(rows, func(row uint32) bool { return isOmitted[row] })
 	}
 	c.oldestTimes[blockIndex] = math.MaxInt64
 	if info.Times.Intersect(c.times) == info.Times {

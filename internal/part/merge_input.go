@@ -16,8 +16,6 @@ type MergeInput struct {
 	KeepsCommitEpochs bool
 	// CommitEpochs converts the log indexes of a flushed part. It is empty for a merged part.
 	CommitEpochs model.CommitEpochs
-	// OmittedRows has, by the index of a block, whether the outputs lack each of its rows. A missing block is kept whole.
-	OmittedRows map[int][]bool
 }
 
 // positionColumns place a row in commit order. A part has at most one of them.

@@ -41,9 +41,8 @@ type attempt struct {
 	unanswered []batchindex.Query
 	gapTimer   <-chan time.Time
 	isGapFinal bool // The wait is over, and the replica has confirmed its leadership since.
-	comparison *rowComparison
-	done       chan struct{} // See trackComparisonLocked.
-	isResent   bool          // See moveToResentSession.
+	plan       *resendPlan
+	isResent   bool // See moveToResentSession.
 }
 
 // decision is the outcome of one check of a batch. With all fields zero, the batch is new and next in sequence.
@@ -69,6 +68,9 @@ func (r *replica) append(ctx context.Context, batch *Batch) (Receipt, error) {
 	a := attempt{
 		replica: r, batch: batch, header: header, session: header.Stream.Session, encoded: entryBuffers.Get().(*[]byte),
 	}
+	// The stamp precedes each lookup and plan, so that a concurrent removal can only make it outdated.
+	batch.entry.removalStamp = r.manager.getRemovalStamp(batch)
+	batch.entry.hasStamp = batch.entry.removalStamp != 0 && state.GetClusterVersion() >= model.Version070
 	a.encodeBody()
 	sequence := header.Sequence // See moveToResentSession.
 	receipt, err := a.run(ctx)
@@ -86,7 +88,6 @@ func (a *attempt) encodeBody() {
 func (a *attempt) run(ctx context.Context) (Receipt, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	defer a.untrackComparisonLocked()
 	batch := a.batch
 	for a.leader != nil && (batch.claimHolder == nil || batch.claimHolder == a.leader) {
 		if err := a.checkRoutesLocked(); err != nil {
@@ -94,22 +95,22 @@ func (a *attempt) run(ctx context.Context) (Receipt, error) {
 		}
 		a.unanswered = a.unanswered[:0]
 		outcome := a.decideLocked()
-		var doubt rowDoubt
+		var check resendCheck
 		if outcome.duplicateSequence != 0 {
 			batch.firstCounts = a.findFirstCountsLocked()
 		}
 		if len(a.unanswered) == 0 && !outcome.mustWait {
-			doubt = a.findDoubtLocked(outcome)
+			check = a.checkResendLocked(outcome)
 		}
 		var err error
 		switch {
 		case len(a.unanswered) > 0:
 			filesVersion := a.getIndexVersionLocked()
 			a.runWait(func() { err = a.readAnswers(ctx, filesVersion) })
-		case doubt.exists():
+		case check.isRequired():
 			var receipt Receipt
 			var isDone bool
-			if receipt, isDone, err = a.resolveDoubtLocked(ctx, outcome, doubt); isDone {
+			if receipt, isDone, err = a.continueResendLocked(ctx, outcome, check); isDone {
 				return receipt, err
 			}
 		case outcome.duplicateSequence != 0:
@@ -304,7 +305,7 @@ func (a *attempt) readAnswers(ctx context.Context, version batchindex.Version) e
 	}
 	for _, query := range a.unanswered {
 		search := a.searches[query]
-		if search.CanCountRows = a.batch.canCountRows(); !search.CanCountRows {
+		if search.CanSkipLostObjects = a.batch.canSkipLostObjects(); !search.CanSkipLostObjects {
 			search.Rows = a.batch.selectEarlierRows()
 		}
 		if err := a.manager.batchIndex.ContinueSearch(ctx, a.shard, version, query, &search); err != nil {

@@ -99,12 +99,12 @@ type Batch struct {
 	// hasProvisionalKey means that the content key only finds an earlier attempt. See deriveKeys.
 	hasProvisionalKey bool
 	deliveryID        uint64
-	// formerAttempts are those at FormerRoutes whose rows are in doubt.
+	// formerAttempts are those at FormerRoutes that require a resendPlan.
 	formerAttempts []earlierAttempt
 	// firstCounts is set for a duplicate whose first attempt is known.
 	firstCounts *storedCounts
-	// unknownRowCount is the number of rows that an earlier attempt has stored, and that can be missing.
-	unknownRowCount int
+	// uncertainRowCount is the number of rows of a duplicate that can be missing. See rowIsUncertain.
+	uncertainRowCount int
 	// localRoute, if set, is another route of the batch that led to the same shard, so that it needed no lookup.
 	localRoute *Route
 	// claimHolder, if set, is the only leader that may propose the batch. See appendUnlessAtFormerRoute.
@@ -194,8 +194,8 @@ func (b *Batch) HasRecordAtReceiveTime() bool {
 
 // hasUntimedRow is HasRecordAtReceiveTime, also for an oversized batch.
 func (b *Batch) hasUntimedRow() bool {
-	return b.oversized != nil && b.oversized.hasUntimedRow ||
-		b.entry.header.Times.Contains(b.entry.header.ReceiveTime) && b.HasRecordAtReceiveTime()
+	receiveTime := b.entry.header.ReceiveTime
+	return b.getRowTimes().Contains(receiveTime) && slices.Contains(b.listRowTimes(), receiveTime)
 }
 
 func (b *Batch) hasTimedRow() bool {
@@ -210,18 +210,38 @@ func (b *Batch) getRowTimes() model.TimeRange {
 	return b.GetTimes()
 }
 
-// canCountRows reports whether b can do without a lost index file: the stored rows identify it, or it has no identity.
-func (b *Batch) canCountRows() bool {
+// canSkipLostObjects reports whether b can do without a lost index file: a time locates its rows, or it has no
+// identity.
+func (b *Batch) canSkipLostObjects() bool {
 	return b.records.NewestSentTime > batchindex.Untimed || !b.hasUntimedRow() || b.entry.contentKey == batchindex.Key{}
+}
+
+// listRowTimes returns the time of each valid record, also of an oversized batch.
+func (b *Batch) listRowTimes() []int64 {
+	if b.oversized != nil {
+		return b.oversized.rowTimes
+	}
+	return b.records.Records.Times
+}
+
+// listServices returns the sorted services of the valid records, or nil for an oversized batch.
+func (b *Batch) listServices() []string {
+	if b.oversized != nil {
+		return nil
+	}
+	return b.records.Services
+}
+
+// selectRows returns the rows of the tenant and signal of b within times.
+func (b *Batch) selectRows(times model.TimeRange) catalog.Selector {
+	stream := &b.entry.header.Stream
+	return catalog.Selector{Tenant: stream.Tenant, Signals: []model.Signal{stream.Signal}, Times: times}
 }
 
 // selectEarlierRows returns the rows that an attempt of b can have stored at any time.
 func (b *Batch) selectEarlierRows() catalog.Selector {
-	stream := &b.entry.header.Stream
-	selector := catalog.Selector{Tenant: stream.Tenant, Signals: []model.Signal{stream.Signal}, Times: model.AllTime}
-	if b.oversized == nil {
-		selector.Services = b.records.Services
-	}
+	selector := b.selectRows(model.AllTime)
+	selector.Services = b.listServices()
 	return selector
 }
 

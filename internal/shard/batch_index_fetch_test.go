@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc/rpctest"
@@ -92,15 +91,15 @@ func (n *fakeNode) IsLostWithRows(context.Context, *catalog.Part, catalog.Select
 	return false
 }
 
-func (n *fakeNode) FindStoredRows(_ context.Context, rows *block.Block, _ tier.RowQuery) ([]uint32, error) {
-	return listRowIndexes(rows.RowCount), nil
-}
+func (n *fakeNode) CheckParts(context.Context, tier.PartQuery) error { return nil }
 
-func (n *fakeNode) RecordUntimedResend(context.Context, *block.Block, model.TimeRange, model.EpochNumber) error {
-	return nil
+func (n *fakeNode) FinalizeAbsences(_ context.Context, parts []*catalog.Part) error {
+	command := catalog.AbsenceCommand{IsFinal: true}
+	for _, entry := range parts {
+		command.Lost = append(command.Lost, entry.ID)
+	}
+	return n.commitCommand(catalog.Command{Absence: &command})
 }
-
-func (n *fakeNode) CanHaveRestoredRows(string, model.Signal, model.TimeRange) bool { return false }
 
 // storeWithLoss has lost all objects of the batch index, and with isLost also their rows.
 type storeWithLoss struct {

@@ -69,13 +69,13 @@ type fakeNode struct {
 	snapshot      []byte
 }
 
-func newFakeCluster(reporter failureReporter, transport *rpc.Transport) *fakeCluster {
+func newFakeCluster(reporter failureReporter, transport *rpc.Transport, clusterID uint64) *fakeCluster {
 	c := &fakeCluster{
 		reporter: reporter, transport: transport, catalog: catalog.NewState(), files: map[model.CopyID][]byte{},
 	}
-	c.applyCommand(catalog.Command{
-		Initialize: &catalog.InitializeCommand{Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, WallTime: testStartTime},
-	})
+	c.applyCommand(catalog.Command{Initialize: &catalog.InitializeCommand{
+		Cluster: catalog.Cluster{ID: clusterID, ShardCount: 1}, WallTime: testStartTime,
+	}})
 	for id := model.NodeID(1); id <= 3; id++ {
 		c.applyCommand(catalog.Command{RegisterNode: &catalog.Node{
 			Peer: model.Peer{ID: id, Address: id.String()}, Name: id.String(), MaxVersion: model.MaxClusterVersion,
@@ -252,7 +252,7 @@ func (n *fakeNode) CommitRewrite(_ context.Context, inputs []model.PartID, outpu
 
 var storeMutex sync.Mutex // A flush writes its files concurrently.
 
-func (n *fakeNode) Put(_ context.Context, data []byte, _ model.Tier) ([]catalog.Location, error) {
+func (n *fakeNode) PutBatchIndex(_ context.Context, data []byte) ([]catalog.Location, error) {
 	storeMutex.Lock()
 	defer storeMutex.Unlock()
 	if n.isStoreDown {
@@ -265,8 +265,8 @@ func (n *fakeNode) Put(_ context.Context, data []byte, _ model.Tier) ([]catalog.
 	return locations, nil
 }
 
-func (n *fakeNode) PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
-	locations, err := n.Put(ctx, file.Data, tier)
+func (n *fakeNode) PutPart(ctx context.Context, file part.File, _ model.Tier) (catalog.Part, error) {
+	locations, err := n.PutBatchIndex(ctx, file.Data)
 	return catalog.Part{Segments: file.Segments, SizeBytes: int64(len(file.Data)), Locations: locations}, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
@@ -15,6 +16,7 @@ import (
 const (
 	entryVersionWithOrigins = 2
 	entryVersionWithCounts  = 3 // Only an entry with counts has it.
+	entryVersionWithStamp   = 4 // Only an entry with a removal stamp has it. It needs model.Version070.
 	// headerOnlyFlag is added to the version of an entry that has the size of its body instead of the body.
 	headerOnlyFlag = 64
 )
@@ -28,7 +30,9 @@ type entry struct {
 	idKey              batchindex.Key // Of the opaque batch ID or, without contentKey, of the delivery ID. Can be zero.
 	payload            Payload
 	counts             storedCounts
-	removedBodyBytes   int // Of a header-only entry.
+	removalStamp       catalog.RemovalStamp // Of the batch's times when the leader checked it.
+	hasStamp           bool                 // The encoding includes removalStamp.
+	removedBodyBytes   int                  // Of a header-only entry.
 }
 
 // minRemovedBodyBytes is the size from which a body is removed. The rest of an entry is about as large.
@@ -122,7 +126,9 @@ func (e *entry) appendBody(data []byte) []byte {
 	const usualTrailerBytes = 256
 	data = slices.Grow(data, len(e.payload.Body)+len(e.header.Origins)+usualTrailerBytes)
 	version := byte(entryVersionWithOrigins)
-	if e.counts != (storedCounts{}) {
+	if e.hasStamp {
+		version = entryVersionWithStamp
+	} else if e.counts != (storedCounts{}) {
 		version = entryVersionWithCounts
 	}
 	return wire.AppendBytes(append(data, version), e.payload.Body)
@@ -138,8 +144,11 @@ func (e *entry) appendTrailer(data []byte) []byte {
 	} {
 		data = binary.AppendVarint(data, value)
 	}
-	if e.counts != (storedCounts{}) {
+	if e.hasStamp || e.counts != (storedCounts{}) {
 		data = wire.AppendUvarints(data, e.counts[:]...)
+	}
+	if e.hasStamp {
+		data = binary.LittleEndian.AppendUint64(data, uint64(e.removalStamp))
 	}
 	for _, row := range options.RefusedRows {
 		data = binary.AppendUvarint(data, uint64(row))
@@ -151,9 +160,9 @@ func (e *entry) appendTrailer(data []byte) []byte {
 func decodeEntry(data []byte) (entry, error) {
 	reader := wire.NewReader(data)
 	version := reader.ReadUvarint() &^ headerOnlyFlag
-	if version < 1 || version > entryVersionWithCounts {
+	if version < 1 || version > entryVersionWithStamp {
 		return entry{}, model.Errorf(model.CodeCorrupt,
-			"log entry has format version=%d, expected 1 to %d", version, entryVersionWithCounts)
+			"log entry has format version=%d, expected 1 to %d", version, entryVersionWithStamp)
 	}
 	var decodedEntry entry
 	if (PayloadCodec{}).LacksPayload(data) {
@@ -178,10 +187,13 @@ func decodeEntry(data []byte) (entry, error) {
 		MinTime: reader.ReadVarint(), MaxTime: reader.ReadVarint(),
 		Limits: otlp.Limits{MaxAttributeCount: int(reader.ReadVarint()), MaxNestingDepth: int(reader.ReadVarint())},
 	}
-	if version == entryVersionWithCounts {
+	if version >= entryVersionWithCounts {
 		for index := range decodedEntry.counts {
 			decodedEntry.counts[index] = reader.ReadUvarint()
 		}
+	}
+	if decodedEntry.hasStamp = version == entryVersionWithStamp; decodedEntry.hasStamp {
+		decodedEntry.removalStamp = catalog.RemovalStamp(reader.ReadUint64())
 	}
 	for options := &decodedEntry.payload.Options; len(reader.Remaining()) > 0; {
 		options.RefusedRows = append(options.RefusedRows, uint32(reader.ReadUvarint()))

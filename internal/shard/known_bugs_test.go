@@ -4,7 +4,9 @@ import (
 	"errors"
 	"math"
 	"testing"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
 )
@@ -24,6 +26,48 @@ func TestNewUntimedBatchIsStoredBesideALostIndex(t *testing.T) {
 	cluster.loseUntimedIndexes(t, false)
 	_, err := cluster.send(t, newUntimedTestBatch("new"))
 	knownbugtest.ExpectFailure(t, "lost_index_refuses_untimed_batches", err)
+}
+
+func TestResendStoresALostRecordBesideASurvivingPart(t *testing.T) {
+	cluster, batch := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", time.Second)
+	cluster.raiseVersion()
+	cluster.mustSend(t, batch)
+	cluster.flushAndRelease(t)
+	ids := cluster.divideFlush(t, batch.recordTimes, batch.recordTimes)
+	cluster.giveUpParts(t, cluster.catalog.GetPart(ids[0]))
+	var violation error
+	if cluster.mustSend(t, batch).IsDuplicate {
+		violation = errors.New("the resend has stored no record")
+	}
+	knownbugtest.ExpectFailure(t, "resend_rejects_records_beside_surviving_part", violation)
+}
+
+func TestResendAfterARestoreByRelease030IsNotStoredAgain(t *testing.T) {
+	cluster, batch := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", time.Second)
+	cluster.raiseVersion()
+	cluster.importUnindexedPart(t, batch.recordTimes, 1) // That release gave imported parts no catalog.FinalLevel.
+	var violation error
+	if !cluster.mustSend(t, batch).IsDuplicate {
+		violation = errors.New("the resend is stored again")
+	}
+	knownbugtest.ExpectFailure(t, "restore_by_0_3_0_recognizes_no_resend", violation)
+}
+
+func TestPartReturnsAfterAResend(t *testing.T) {
+	cluster, batch := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", time.Second)
+	cluster.raiseVersion()
+	cluster.mustSend(t, batch)
+	cluster.mustSend(t, newTestBatch(Metadata{BatchID: "not resent"}, "body", time.Second))
+	cluster.flushAndRelease(t)
+	ids := cluster.divideFlush(t, batch.recordTimes)
+	cluster.mustCommit(t, catalog.Command{Absence: &catalog.AbsenceCommand{Lost: ids}})
+	cluster.mustSend(t, batch)
+	cluster.mustCommit(t, catalog.Command{Absence: &catalog.AbsenceCommand{Returned: ids}})
+	var violation error
+	if cluster.catalog.GetPart(ids[0]).IsAbsent() {
+		violation = errors.New("the record that was not resent stays omitted")
+	}
+	knownbugtest.ExpectFailure(t, "resend_omits_returned_part", violation)
 }
 
 func TestNewSenderWhoseBatchOvertakesItsFirstAfterAnUpgradeIsStored(t *testing.T) {

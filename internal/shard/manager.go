@@ -22,7 +22,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/consensus"
 	"github.com/epochstore/epochstore/internal/control"
@@ -46,9 +45,8 @@ type FileStore interface {
 	PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error)
 	PutLoggedFlush(ctx context.Context, file part.File) (catalog.Part, error)
 	HasReadableCopy(ctx context.Context, entry *catalog.Part) bool
-	FindStoredRows(ctx context.Context, rows *block.Block, query tier.RowQuery) ([]uint32, error)
-	RecordUntimedResend(ctx context.Context, rows *block.Block, times model.TimeRange, lastEpoch model.EpochNumber) error
-	CanHaveRestoredRows(tenant string, signal model.Signal, times model.TimeRange) bool
+	CheckParts(ctx context.Context, query tier.PartQuery) error
+	FinalizeAbsences(ctx context.Context, parts []*catalog.Part) error
 }
 
 // Options configures a Manager.
@@ -114,7 +112,6 @@ func NewManager(options Options) *Manager {
 	m.metrics = newMetrics(m)
 	rpc.Register(options.Transport, flushMethod, m.handleFlush)
 	rpc.Register(options.Transport, syncCatalogMethod, m.handleSyncCatalog)
-	rpc.Register(options.Transport, awaitComparisonsMethod, m.handleAwaitComparisons)
 	rpc.Register(options.Transport, commandMethod, m.handleCommand)
 	rpc.Register(options.Transport, lookupMethod, m.handleLookup)
 	rpc.Register(options.Transport, newerOriginsMethod, m.handleNewerOrigins)
@@ -235,10 +232,9 @@ func (m *Manager) Append(ctx context.Context, route Route, decode func() (*Batch
 	if batch.entry.term == 0 { // It was not proposed.
 		defer batch.Discard()
 		if err == nil {
-			err = m.setFirstCounts(ctx, batch)
+			err = m.setDuplicateCounts(ctx, batch)
 		}
 	}
-	batch.rejectUnknownRows()
 	return receipt, err
 }
 

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
@@ -17,9 +15,8 @@ const (
 
 // oversizedRows describes the rows that DecodeOversizedBatch has discarded.
 type oversizedRows struct {
-	count         int
-	times         model.TimeRange
-	hasUntimedRow bool
+	rowTimes []int64
+	times    model.TimeRange
 }
 
 func getTimeRange(rowTimes []int64) (times model.TimeRange) {
@@ -40,8 +37,7 @@ func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData 
 	var chunkBytes int64
 	var rows oversizedRows
 	addChunk := func(chunk *block.Records) {
-		chunkBytes, rows.count, rows.times = 0, rows.count+chunk.RowCount(), rows.times.Union(getTimeRange(chunk.Times))
-		rows.hasUntimedRow = rows.hasUntimedRow || slices.Contains(chunk.Times, payload.Options.ReceiveTime)
+		chunkBytes, rows.rowTimes = 0, append(rows.rowTimes, chunk.Times...)
 	}
 	setChunkVisitor(&payload.Options, addChunk)
 	payload.Options.Reserve = func(sizeBytes int64) error {
@@ -55,9 +51,10 @@ func DecodeOversizedBatch(metadata *Metadata, payload Payload, decompressedData 
 		return nil, refusal
 	}
 	addChunk(batch.records.Records)
+	rows.times = getTimeRange(rows.rowTimes)
 	batch.removeAllRows()
 	batch.entry.contentKey = batch.hashContentKey(metadata.Stream) // No index has that of a batch that is not unique.
-	batch.oversized, batch.Counts.RecordCount, batch.RefusalIfNew = &rows, int64(rows.count), refusal
+	batch.oversized, batch.Counts.RecordCount, batch.RefusalIfNew = &rows, int64(len(rows.rowTimes)), refusal
 	return batch, nil
 }
 
@@ -78,25 +75,6 @@ func (p Payload) decodeInChunks(visit func(*block.Records)) (Counts, error) {
 	counts := getCounts(records)
 	counts.RecordCount += rowCount
 	return counts, nil
-}
-
-// searchChunks is searchDecodings for an oversized batch, with only the newest decoder version.
-func searchChunks(payload Payload, find rowFinder) (storedRows []uint32, searchError error) {
-	firstRow := uint32(0)
-	_, err := payload.decodeInChunks(func(chunk *block.Records) {
-		var foundRows []uint32
-		if searchError == nil && chunk.RowCount() > 0 {
-			foundRows, searchError = find(chunk.ToBlock())
-		}
-		for _, row := range foundRows {
-			storedRows = append(storedRows, firstRow+row)
-		}
-		firstRow += uint32(chunk.RowCount())
-	})
-	if err != nil {
-		return nil, err
-	}
-	return storedRows, searchError
 }
 
 func (b *Batch) removeAllRows() {

@@ -80,9 +80,8 @@ func TestOversizedBatchIsDividedOnlyIfNoRowIsStored(t *testing.T) {
 			source := newTestBatch(Metadata{BatchID: "a"}, strings.Repeat("a", bodyBytes), time.Second, time.Minute)
 			cluster.mustSend(t, source)
 			cluster.flushAndRelease(t)
-			cluster.expireFlushedPart(t)
+			cluster.expireRows(t, source.recordTimes[:2-storedCount], source.recordTimes[2-storedCount:])
 			manager, payload := cluster.leader.replica.manager, cluster.decodeBatch(source).entry.payload
-			manager.options.Store = storeWithTimes{manager.options.Store, source.recordTimes[:storedCount]}
 			receipt, err := manager.Append(t.Context(), Route{}, func() (*Batch, error) {
 				return DecodeOversizedBatch(&source.Metadata, payload, payload.Body, refusal)
 			})

@@ -67,11 +67,11 @@ func (a *attempt) canPrecedeRecoveryLocked() bool {
 	if a.batch.getRowTimes().IsEmpty() || !a.canBeSpilledLocked() {
 		return false
 	}
-	state, stream := a.manager.options.Catalog.State(), &a.header.Stream
+	state := a.manager.options.Catalog.State()
 	shard := state.GetShard(a.shard)
 	return shard != nil && shard.Recovery.Index != 0 &&
 		state.GetLeaseTime()-shard.Recovery.LeaseTime < lateResumeTimeout ||
-		a.manager.options.Store.CanHaveRestoredRows(stream.Tenant, stream.Signal, a.batch.getRowTimes())
+		state.CountImports() > 0 && a.batch.GetOldestTime() <= state.GetRestoredThrough()+int64(maxIndexTimeLead)
 }
 
 // canBeSpilledLocked reports whether a stream that the table has lost can have stored the batch. A recovery bounds only

@@ -69,17 +69,16 @@ type replica struct {
 	spreadIndexes       map[string]uint64           // By tenant, of its last spread batch. See ListSpreadTenants.
 	lastDeclarations    map[model.StreamKey]*Header // See removeKnownServicesLocked.
 	baseUsage           tableUsage
-	headerBytesByTenant map[string]int64       // Without the commands.
-	bodyBytesByTenant   map[string]int64       // The sum of Header.BodyBytes.
-	headerBytes         int64                  // The memory of headers and records.
-	applied             chan struct{}          // If not nil, closes at the next apply.
-	comparingAttempts   map[chan struct{}]bool // By attempt.done.
-	leader              *leaderState           // Nil unless this replica leads and has applied all earlier terms.
+	headerBytesByTenant map[string]int64 // Without the commands.
+	bodyBytesByTenant   map[string]int64 // The sum of Header.BodyBytes.
+	headerBytes         int64            // The memory of headers and records.
+	applied             chan struct{}    // If not nil, closes at the next apply.
+	leader              *leaderState     // Nil unless this replica leads and has applied all earlier terms.
 }
 
 func newReplica(manager *Manager, shard model.ShardID, log replicatedLog) *replica {
 	r := &replica{
-		manager: manager, shard: shard, log: log, flushing: semaphore.NewWeighted(1), comparingAttempts: map[chan struct{}]bool{},
+		manager: manager, shard: shard, log: log, flushing: semaphore.NewWeighted(1),
 		memtable: memtable{log: log, spares: &manager.spareBuilders, manager: manager},
 	}
 	r.reset(NewTable())
@@ -258,6 +257,7 @@ func (r *replica) addBatchLocked(logEntry *entry) Receipt {
 		}
 		r.addRecordLocked(record)
 		r.addReceiveTimeRecordsLocked(logEntry, record)
+		r.addStampRecordLocked(logEntry, record)
 	}
 	if logEntry.getIdentityKey() != (batchindex.Key{}) {
 		r.addCountRecordsLocked(logEntry, record)

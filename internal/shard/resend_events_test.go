@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
+	"github.com/epochstore/epochstore/internal/rpc/rpctest"
 	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/tier/disk"
@@ -20,13 +20,13 @@ import (
 
 // The events of TestResendsStoreEachRecordOnce that change parts and catalogs.
 
-// searchingStore is a fakeNode whose parts a real tier.Store searches.
-type searchingStore struct {
+// checkingStore is a fakeNode whose parts a real tier.Store checks.
+type checkingStore struct {
 	*fakeNode
 	store *tier.Store
 }
 
-// storeCatalog has only the methods that a search calls.
+// storeCatalog has only the methods that a check calls.
 type storeCatalog struct {
 	member.Catalog
 	node *fakeNode
@@ -35,7 +35,15 @@ type storeCatalog struct {
 func (c storeCatalog) State() *catalog.State          { return c.node.state }
 func (c storeCatalog) Sync(ctx context.Context) error { return c.node.Sync(ctx) }
 
-func (s searchingStore) PutPart(ctx context.Context, file part.File, _ model.Tier) (catalog.Part, error) {
+func (c storeCatalog) UpdateAbsences(_ context.Context, command catalog.AbsenceCommand) error {
+	return c.node.commitCommand(catalog.Command{Absence: &command})
+}
+
+func (s checkingStore) FinalizeAbsences(ctx context.Context, parts []*catalog.Part) error {
+	return s.store.FinalizeAbsences(ctx, parts)
+}
+
+func (s checkingStore) PutPart(ctx context.Context, file part.File, _ model.Tier) (catalog.Part, error) {
 	entry, err := s.fakeNode.PutPart(ctx, part.File{Data: slices.Clone(file.Data), Segments: file.Segments}, model.Hot)
 	if entry.TailBytes, entry.Checksum = file.TailBytes, file.Checksum; err == nil {
 		err = s.store.Disk.WriteChunk(disk.IdentifyCopy(&entry, entry.Locations[0]), 0, file.Data)
@@ -43,12 +51,8 @@ func (s searchingStore) PutPart(ctx context.Context, file part.File, _ model.Tie
 	return entry, err
 }
 
-func (s searchingStore) FindStoredRows(ctx context.Context, rows *block.Block, query tier.RowQuery) ([]uint32, error) {
-	return s.store.FindStoredRows(ctx, rows, query)
-}
-
-func (s searchingStore) CanHaveRestoredRows(tenant string, signal model.Signal, times model.TimeRange) bool {
-	return s.store.CanHaveRestoredRows(tenant, signal, times)
+func (s checkingStore) CheckParts(ctx context.Context, query tier.PartQuery) error {
+	return s.store.CheckParts(ctx, query)
 }
 
 type byteSource []byte
@@ -67,14 +71,15 @@ type modelBackup struct {
 // startCluster replaces the cluster by an empty one.
 func (m *resendModel) startCluster() {
 	m.clusterCount++
-	m.fakeCluster, m.formerLocations = newTestCluster(m.t), map[model.PartID][]catalog.Location{}
+	m.fakeCluster = newFakeCluster(m.t, rpctest.NewTransport(m.t, 1), m.clusterCount)
+	m.formerLocations = map[model.PartID][]catalog.Location{}
 	m.raiseVersion()
 	store, err := tier.OpenStore(tier.Options{
 		Directory: m.t.TempDir(), Catalog: storeCatalog{node: m.leader}, Transport: m.transport, Objects: m.objects,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	m.requireSuccess(err)
-	m.store = searchingStore{m.leader, store}
+	m.store = checkingStore{m.leader, store}
 	m.restartLeader()
 }
 
@@ -104,7 +109,8 @@ func (m *resendModel) selectParts(divisor int, isSelected func(*catalog.Part) bo
 }
 
 func (m *resendModel) hasIntactRows(entry *catalog.Part) bool {
-	return len(entry.Segments) > 0 && len(entry.Locations) > 0 && m.files[entry.Locations[0].Copy] != nil
+	return len(entry.Segments) > 0 && len(entry.Locations) > 0 && !entry.IsAbsent() &&
+		m.files[entry.Locations[0].Copy] != nil
 }
 
 func (m *resendModel) readBlocks(entry *catalog.Part) (blocks []*block.Block) {
@@ -130,7 +136,7 @@ func (m *resendModel) rewrite(inputs []*catalog.Part, change func(*block.Block) 
 		for _, rows := range m.readBlocks(input) {
 			rows = change(rows)
 			for row, rowTime := range rows.GetTimes() {
-				window := model.FloorTime(rowTime, int64(tier.MinWindowDuration))
+				window := model.FloorTime(rowTime, int64(5*time.Second))
 				blocksByWindow[window] = append(blocksByWindow[window], rows.Take([]uint32{uint32(row)}))
 			}
 		}
@@ -164,11 +170,13 @@ func (m *resendModel) erase() {
 	})
 }
 
-// expire deletes parts as retention does before it is raised.
+// expire deletes parts as retention does, and raises that.
 func (m *resendModel) expire() {
 	for _, entry := range m.selectParts(2, m.hasIntactRows) {
 		m.requireSuccess(m.leader.CommitRewrite(m.t.Context(), []model.PartID{entry.ID}, nil))
+		m.canReject = true
 	}
+	m.mustCommit(m.t, catalog.Command{SetRetention: &catalog.RetentionPolicy{Default: 400 * model.Day}})
 }
 
 // recoverCluster gives up parts and batch index files independently.
@@ -176,22 +184,22 @@ func (m *resendModel) recoverCluster() {
 	m.giveUpParts(m.selectParts(2, func(*catalog.Part) bool { return true }))
 }
 
+// loseFlushes gives up flushes, as a recovery does after the loss of two machines, which a batch index survives.
+func (m *resendModel) loseFlushes() { m.giveUpParts(m.selectParts(2, (*catalog.Part).IsOwnFlush)) }
+
 func (m *resendModel) giveUpParts(parts []*catalog.Part) {
-	m.seal()
-	command := catalog.RecoverCommand{WallTime: testStartTime}
 	for _, entry := range parts {
 		m.canLackKeys = m.canLackKeys || entry.Kind == catalog.BatchIndex
-		for _, location := range entry.Locations {
-			command.DeletedObjects = append(command.DeletedObjects, location.Copy)
-		}
+		m.canReject = m.canReject || !entry.IsOwnFlush()
 	}
-	m.requireSuccess(m.leader.commitCommand(catalog.Command{Recover: &command}))
+	m.fakeCluster.giveUpParts(m.t, parts...)
 }
 
 // abandonData leaves parts and batch index files as `declare-lost --abandon-data` does.
 func (m *resendModel) abandonData() {
 	for _, entry := range m.selectParts(3, func(*catalog.Part) bool { return true }) {
 		m.replaceLocations(entry, nil)
+		m.canReject = true
 		m.canLackKeys = m.canLackKeys || entry.Kind == catalog.BatchIndex
 	}
 	m.restartLeader()
@@ -213,14 +221,34 @@ func (m *resendModel) replaceLocations(entry *catalog.Part, locations []catalog.
 	if m.formerLocations[entry.ID] == nil {
 		m.formerLocations[entry.ID] = entry.Locations
 	}
-	entry.Locations = locations
+	m.setLocations(entry.ID, locations)
 }
 
-// returnParts gives the abandoned and the damaged parts their copies back, unless a recovery has deleted them.
+func (m *resendModel) setLocations(id model.PartID, locations []catalog.Location) {
+	for _, state := range []*catalog.State{m.catalog, m.leader.state} {
+		if entry := state.GetPart(id); entry != nil {
+			entry.Locations = locations
+		}
+	}
+}
+
+// acceptLostObjects makes the damaged parts absent.
+func (m *resendModel) acceptLostObjects() {
+	for _, entry := range m.selectParts(1, func(entry *catalog.Part) bool {
+		return len(entry.Segments) > 0 && !m.hasIntactRows(entry) && !entry.IsAbsent()
+	}) {
+		m.requireSuccess(m.objects.Delete(m.t.Context(), bucket.GetObjectKey(bucket.GetObjectID(entry))))
+		m.mustCommit(m.t, catalog.Command{Absence: &catalog.AbsenceCommand{Lost: []model.PartID{entry.ID}}})
+		m.canReject = true
+	}
+}
+
+// returnParts gives the abandoned and the damaged parts their copies back, unless their loss is final.
 func (m *resendModel) returnParts() {
 	for id, locations := range m.formerLocations {
-		if entry := m.leader.state.GetPart(id); entry != nil {
-			entry.Locations = locations
+		if entry := m.leader.state.GetPart(id); entry != nil && !entry.Absence.IsFinal {
+			m.setLocations(id, locations)
+			m.mustCommit(m.t, catalog.Command{Absence: &catalog.AbsenceCommand{Returned: []model.PartID{id}}})
 		}
 	}
 	clear(m.formerLocations)
@@ -235,7 +263,7 @@ func (m *resendModel) returnParts() {
 // resolveRefusal returns the unreadable parts or gives them up. It reports whether there were any.
 func (m *resendModel) resolveRefusal() bool {
 	parts := m.leader.state.ListParts(func(entry *catalog.Part) bool {
-		return entry.IsLive() && len(entry.Segments) > 0 && !m.hasIntactRows(entry)
+		return entry.IsLive() && len(entry.Segments) > 0 && !m.hasIntactRows(entry) && !entry.IsAbsent()
 	})
 	if len(m.formerLocations) > 0 && m.random.IntN(2) == 0 {
 		m.events = append(m.events, "return")
@@ -266,8 +294,10 @@ func (m *resendModel) writeBackup() {
 	m.requireSuccess(point.catalog.Restore(m.leader.state.CreateCheckpoint().Encode()))
 	point.beginRestorePoint()
 	m.backup = &modelBackup{
-		command: catalog.ImportCommand{SourceCluster: m.clusterCount + 1, Metadata: new(point.catalog.ListBackup().Metadata)},
-		table:   m.leader.replica.table.EncodeForBackup(), files: map[model.CopyID][]byte{},
+		command: catalog.ImportCommand{
+			SourceCluster: m.clusterCount, Metadata: new(point.catalog.ListBackup().Metadata),
+		},
+		table: m.leader.replica.table.EncodeForBackup(), files: map[model.CopyID][]byte{},
 	}
 	// Some batches of the backup are newer than its time, and some older.
 	m.backup.command.Metadata.Sharding.EndTime = testStartTime + m.random.Int64N(int64(len(m.batches)+1)*int64(time.Second))
@@ -284,7 +314,7 @@ func (m *resendModel) writeBackup() {
 	}
 }
 
-// restore returns to the last backup. The senders then resend all batches, with their identities or with new ones.
+// restore returns to the last backup. The senders then resend all batches.
 func (m *resendModel) restore() {
 	if m.backup == nil {
 		return
@@ -301,15 +331,5 @@ func (m *resendModel) restore() {
 	m.restoreStreams(m.t, m.backup.table)
 	m.seal()
 	m.backup = nil
-	if m.random.IntN(2) == 0 && !m.hasChangedLimits {
-		for _, batch := range m.batches {
-			if batch.Sequence != 0 {
-				batch.Stream.Session = fmt.Sprint(m.clusterCount)
-			} else if batch.BatchID != "" {
-				batch.BatchID += "-again"
-			}
-		}
-		m.session, m.canLackKeys = fmt.Sprint(m.clusterCount), true
-	}
 	m.resendAll()
 }

@@ -32,6 +32,8 @@ type modelBatch struct {
 	// wasRejected is set once a response has reported a rejection. A retry can repeat that.
 	wasRejected bool
 	wasSent     bool
+	// hadNoRows is set if the limits have rejected all records of an attempt, so that no loss has its times.
+	hadNoRows bool
 }
 
 // resendModel checks each response against the records that the parts and the log have before and after it.
@@ -40,25 +42,25 @@ type resendModel struct {
 	t       *testing.T
 	random  *rand.Rand
 	objects *objstore.Client
-	store   searchingStore
+	store   checkingStore
 	events  []string
 
 	clusterCount uint64
 	backup       *modelBackup
 	batches      []*modelBatch
-	session      string
 	sequence     uint64
 	sendCount    int64
-	canLackKeys  bool // An index has been given up, or the senders have new identities.
+	canLackKeys  bool // An index has been given up.
+	// canReject is set once keys and rows have been removed separately, so that a record can be uncertain.
+	canReject bool
 	// needsIndex has the records without a time that only the newest index of their batch can identify.
 	needsIndex map[int64]bool
 	// formerLocations has those of the abandoned and the damaged parts, which can return.
 	formerLocations map[model.PartID][]catalog.Location
 
-	masker           *redact.Masker
-	limits           otlp.Limits
-	hasChangedLimits bool
-	changesLimits    bool
+	masker        *redact.Masker
+	limits        otlp.Limits
+	changesLimits bool
 }
 
 func (m *resendModel) requireSuccess(err error) {
@@ -82,7 +84,7 @@ func (m *resendModel) addBatch() {
 	switch batch.Stream.Source = []string{"numbered", "with-id", "plain"}[m.random.IntN(3)]; batch.Stream.Source {
 	case "numbered":
 		m.sequence++
-		batch.Stream.Session, batch.Sequence = m.session, m.sequence
+		batch.Sequence = m.sequence
 	case "with-id":
 		batch.BatchID = fmt.Sprint(number)
 	}
@@ -157,7 +159,11 @@ func (m *resendModel) sendAndVerify(source *modelBatch) {
 		m.sendAndVerify(source)
 		return
 	}
+	if source.hadNoRows && model.HasCode(err, model.CodeConflict) { // A recovery has deleted its key.
+		return
+	}
 	m.requireSuccess(err)
+	source.hadNoRows = source.hadNoRows || batch.Counts.RecordCount == 0
 	after, addedCount, missingCount, maxCount := m.countRecords(), 0, int64(0), 0
 	for _, id := range source.records {
 		if addedCount, maxCount = addedCount+after[id]-before[id], max(maxCount, after[id]); after[id] == 0 {
@@ -185,7 +191,7 @@ func (m *resendModel) sendAndVerify(source *modelBatch) {
 		violation = "an acknowledged record is missing"
 	case receipt.IsDuplicate && addedCount > 0, !receipt.IsDuplicate && addedCount == 0 && rejectedCount == 0:
 		violation = "the status is wrong"
-	case rejectedCount > 0 && m.limits == otlp.Limits{} && !source.wasRejected:
+	case rejectedCount > 0 && m.limits == otlp.Limits{} && !source.wasRejected && !m.canReject:
 		violation = "a valid record is rejected"
 	}
 	source.wasSent = true
@@ -216,7 +222,7 @@ func (m *resendModel) resolveError(source *modelBatch, err error) bool {
 			return stream != nil && stream.Sequence >= batch.Sequence
 		}
 	}
-	return strings.Contains(refusal.Message, "an earlier attempt can be in part=") && m.resolveRefusal()
+	return strings.Contains(refusal.Message, "its rows can be in part=") && m.resolveRefusal()
 }
 
 func (m *resendModel) resendAll() {
@@ -232,12 +238,16 @@ func (m *resendModel) changeRules() {
 }
 
 func (m *resendModel) changeLimits() {
-	m.limits.MaxAttributeCount, m.hasChangedLimits = 2-m.limits.MaxAttributeCount, true
+	m.limits.MaxAttributeCount = 2 - m.limits.MaxAttributeCount
 }
 
 func TestResendsStoreEachRecordOnce(t *testing.T) {
 	const seedCount, eventCount = 150, 50
+	seeds := []uint64{433, 542, 605, 858, 965, 1253, 2197, 2917} // Each has found a bug.
 	for seed := range uint64(seedCount) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			m := &resendModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), changesLimits: seed%2 == 1}
@@ -254,14 +264,19 @@ func TestResendsStoreEachRecordOnce(t *testing.T) {
 				weight int
 				run    func()
 			}
+			// With every third seed, keys and rows are lost only together, so that no valid record may be rejected.
+			separatingWeight := int(min(seed%3, 1))
 			var events []event
 			for _, kind := range []event{
 				{"send", 8, m.addBatch}, {"resend", 5, m.resendOne}, {"resend all", 2, m.resendAll}, {"flush", 3, m.flush},
 				{"release", 3, func() { m.flushAndRelease(t) }}, {"restart", 1, m.restartLeader}, {"merge", 3, m.merge},
-				{"expire", 1, m.expire}, {"recover", 2, m.recoverCluster}, {"abandon", 1, m.abandonData},
-				{"damage", 1, m.damageObject}, {"rules", 2, m.changeRules}, {"erase", 1, m.erase},
-				{"return", 1, m.returnParts}, {"lose log", 1, m.loseShardLog},
-				{"backup", 2, m.writeBackup}, {"restore", 2, m.restore}, {"limits", int(seed % 2), m.changeLimits},
+				{"rules", 2, m.changeRules}, {"erase", 1, m.erase}, {"limits", int(seed % 2), m.changeLimits},
+				{"lose flushes", 2, m.loseFlushes}, {"lose log", 1, m.loseShardLog},
+				{"backup", 2, m.writeBackup}, {"restore", 2, m.restore},
+				{"expire", separatingWeight, m.expire}, {"recover", 2 * separatingWeight, m.recoverCluster},
+				{"abandon", separatingWeight, m.abandonData}, {"damage", separatingWeight, m.damageObject},
+				{"lose objects", separatingWeight, func() { m.damageObject(); m.acceptLostObjects() }},
+				{"return", separatingWeight, m.returnParts},
 			} {
 				for range kind.weight {
 					events = append(events, kind)

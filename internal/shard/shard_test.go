@@ -17,7 +17,9 @@ import (
 
 var testStream = model.StreamKey{Tenant: testTenant, Source: "host-1", Signal: model.Logs}
 
-func newTestCluster(t *testing.T) *fakeCluster { return newFakeCluster(t, rpctest.NewTransport(t, 1)) }
+func newTestCluster(t *testing.T) *fakeCluster {
+	return newFakeCluster(t, rpctest.NewTransport(t, 1), 1)
+}
 
 func newTestBatch(metadata Metadata, body string, offsets ...time.Duration) testBatch {
 	if metadata.Stream == (model.StreamKey{}) {

@@ -43,7 +43,7 @@ func TestShardMatchesModel(t *testing.T) {
 	transport := rpctest.NewTransport(t, 1)
 	rapid.Check(t, func(t *rapid.T) {
 		s := &simulation{
-			fakeCluster: newFakeCluster(t, transport), t: t, now: testStartTime, attempts: map[*Batch]testBatch{},
+			fakeCluster: newFakeCluster(t, transport, 1), t: t, now: testStartTime, attempts: map[*Batch]testBatch{},
 		}
 		s.onCommit, s.beforeCommit = s.recordCommit, s.interleave
 		for range rapid.IntRange(20, 150).Draw(t, "stepCount") {

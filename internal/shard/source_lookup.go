@@ -33,8 +33,8 @@ type lookupRequest struct {
 	Hash      uint64 `cbor:"5,keyasint,omitempty"` // Route.Hash.
 	// Spread is set if Shard is the home shard of a spread batch.
 	Spread *spreadUsage `cbor:"6,keyasint,omitempty"`
-	// CanCountRows permits lookupResponse.LostEpoch in place of an error for a lost object.
-	CanCountRows bool `cbor:"7,keyasint,omitempty"`
+	// CanSkipLostObjects permits lookupResponse.LostEpoch in place of an error for a lost object.
+	CanSkipLostObjects bool `cbor:"7,keyasint,omitempty"`
 	// Tenant is set if a duplicate will be acknowledged, so that the response must wait for the report of the batch.
 	Tenant string `cbor:"8,keyasint,omitempty"`
 	// HasUntimedRow requests lookupResponse.ReceiveTime.
@@ -55,6 +55,8 @@ type lookupResponse struct {
 	ReceiveTime int64 `cbor:",omitempty"`
 	// HasLostObject is that of batchindex.Search. Release 0.5.0 does not send it.
 	HasLostObject bool `cbor:",omitempty"`
+	// IsPartial is that of earlierAttempt. Release 0.6.0 does not send it.
+	IsPartial bool `cbor:",omitempty"`
 	// HasLease is Batch.HasSpreadLease, and RefusesSpread means that no lease covers the batch.
 	HasLease      bool `cbor:",omitempty"`
 	RefusesSpread bool `cbor:",omitempty"`
@@ -66,7 +68,7 @@ func newLookupRequest(batch *Batch, route Route) lookupRequest {
 	return lookupRequest{
 		Shard: route.Shard, Key: batch.hashContentKey(stream), IndexTime: batch.entry.header.IndexTime,
 		IsUntimed: batch.records.NewestSentTime <= batchindex.Untimed, Hash: route.Hash,
-		CanCountRows: batch.canCountRows(), Tenant: stream.Tenant,
+		CanSkipLostObjects: batch.canSkipLostObjects(), Tenant: stream.Tenant,
 		HasUntimedRow: batch.hasUntimedRow(),
 	}
 }
@@ -146,21 +148,21 @@ func (m *Manager) callLookup(ctx context.Context, batch *Batch, route Route) (re
 	return response, err
 }
 
-// findAtRoute returns the receipt of an earlier attempt at route, or one without IsDuplicate. It adds an attempt whose
-// rows are in doubt to batch.formerAttempts instead.
+// findAtRoute returns the receipt of an earlier attempt at route, or one without IsDuplicate. It adds an attempt that
+// requires a resendPlan to batch.formerAttempts instead.
 func (m *Manager) findAtRoute(ctx context.Context, batch *Batch, route Route) (Receipt, error) {
 	response, err := m.callLookup(ctx, batch, route)
 	if err != nil {
 		return Receipt{}, err
 	}
 	earlier := earlierAttempt{
-		source: route.Source, lastEpoch: max(response.KeyEpoch, response.LostEpoch),
+		lastEpoch:   max(response.KeyEpoch, response.LostEpoch),
 		receiveTime: boundReceiveTime(response.KeyFileEndTime).refine(response.ReceiveTime),
-		counts:      *cmp.Or(response.Counts, &storedCounts{}),
+		counts:      *cmp.Or(response.Counts, &storedCounts{}), isPartial: response.IsPartial,
 	}
 	switch {
 	case response.IsDuplicate &&
-		(response.KeyEpoch == 0 || m.getAttemptPresence(batch, earlier.receiveTime) == catalog.RowsHaveFiles):
+		(response.KeyEpoch == 0 || m.hasOnlyFiles(batch, earlier.receiveTime)):
 		batch.firstCounts = response.Counts
 		return response.Receipt, nil
 	case response.IsClaimed:
@@ -184,6 +186,9 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 	if err == nil {
 		err = r.log.ConfirmLeadership(ctx) // A deposed leader lacks the batches of its successor.
 	}
+	if err == nil && m.options.Catalog.State().HasLosses() && r.hasFlushedKeyInMemory(request.Key) {
+		err = r.releaseFlushed(ctx) // A recovery can have deleted the key with its flush.
+	}
 	if err != nil {
 		return lookupResponse{}, err
 	}
@@ -206,7 +211,7 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 			counts[index] = r.leader.sequences[hashCountKey(request.Key, index)]
 		}
 		response.ReceiveTime = findReceiveTime(request.Key, func(key batchindex.Key) uint64 { return r.leader.sequences[key] })
-		if r.findRecordLocked(request.Key).LogIndex <= getFlushedIndex(m.options.Catalog, r.shard) {
+		if r.isFlushedLocked(request.Key) {
 			response.KeyEpoch, response.KeyFileEndTime = anyEpoch, time.Now().UnixNano()
 		}
 		if response.Receipt, response.Counts = r.newReceiptLocked(request.Tenant, sequence), &counts; request.Tenant != "" {
@@ -224,7 +229,11 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 			search, err = r.searchFiles(ctx, &request, hashCountKey(request.Key, index), version)
 			counts[index], response.Counts = search.Sequence, &counts
 		}
-		if request.HasUntimedRow && response.IsDuplicate && response.LostEpoch < response.KeyEpoch { // See findDoubtLocked.
+		if response.IsDuplicate && err == nil {
+			search, err = r.searchFiles(ctx, &request, hashCountKey(request.Key, partialPosition), version)
+			response.IsPartial = search.Sequence != 0
+		}
+		if request.HasUntimedRow && response.IsDuplicate && response.LostEpoch < response.KeyEpoch {
 			response.ReceiveTime = findReceiveTime(request.Key, func(key batchindex.Key) uint64 {
 				search, searchError := r.searchFiles(ctx, &request, key, version)
 				err = cmp.Or(err, searchError)
@@ -233,6 +242,12 @@ func (m *Manager) handleLookup(ctx context.Context, request lookupRequest) (look
 		}
 	})
 	return response, err
+}
+
+func (r *replica) hasFlushedKeyInMemory(key batchindex.Key) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.leader != nil && r.leader.sequences[key] != 0 && r.isFlushedLocked(key)
 }
 
 // searchFiles is findContentLocked for a key that is filed like that of request.
@@ -247,7 +262,10 @@ func (r *replica) searchFiles(
 		if combined.Sequence != 0 || version == (batchindex.Version{}) || err != nil {
 			break
 		}
-		search := batchindex.Search{CanCountRows: request.CanCountRows, Rows: catalog.Selector{Tenant: request.Tenant, Times: model.AllTime}}
+		search := batchindex.Search{
+			CanSkipLostObjects: request.CanSkipLostObjects,
+			Rows:               catalog.Selector{Tenant: request.Tenant, Times: model.AllTime},
+		}
 		err = r.manager.batchIndex.ContinueSearch(ctx, r.shard, version, batchindex.Query{Key: key, Times: times}, &search)
 		combined.Combine(&search)
 	}

@@ -10,10 +10,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
-	"github.com/epochstore/epochstore/internal/tier"
 )
 
 func TestDigestYieldsTheSourceAndKeyOfVersion1(t *testing.T) {
@@ -97,24 +95,10 @@ func TestConcurrentAttemptsOnTwoRoutesAreStoredOnce(t *testing.T) {
 	}
 }
 
-// storeWithRowsOfSource has no rows whose origin has another source.
-type storeWithRowsOfSource struct {
-	storeWithRows
-	source string
-}
-
-func (s storeWithRowsOfSource) FindStoredRows(
-	ctx context.Context, rows *block.Block, query tier.RowQuery,
-) ([]uint32, error) {
-	if rows.GetOrigin(0).Source != s.source {
-		return nil, nil
-	}
-	return s.storeWithRows.FindStoredRows(ctx, rows, query)
-}
-
 func TestExpiredBatchOfAFormerRouteStoresItsMissingRows(t *testing.T) {
 	for storedCount := range 3 {
 		cluster, source := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", 0, 1)
+		cluster.raiseVersion()
 		manager := cluster.leader.replica.manager
 		manager.setLeaderHint(0, cluster.transport.Self())
 		rpc.Register(cluster.transport, lookupMethod, manager.handleLookup)
@@ -130,13 +114,11 @@ func TestExpiredBatchOfAFormerRouteStoresItsMissingRows(t *testing.T) {
 		}
 		cluster.mustSend(t, source)
 		cluster.flushAndRelease(t)
-		cluster.expireFlushedPart(t)
-		manager.options.Store = storeWithRowsOfSource{storeWithRows{manager.options.Store, storedCount}, testStream.Source}
+		cluster.expireRows(t, source.recordTimes[:2-storedCount], source.recordTimes[2-storedCount:])
 		if isDuplicate, rejectedCount := resend(source); isDuplicate != (storedCount == 2) || rejectedCount != 0 ||
-			!isDuplicate && !slices.Equal(cluster.listLastEntryTimes(t), source.recordTimes[storedCount:]) {
+			!isDuplicate && !slices.Equal(cluster.listLastEntryTimes(t), source.recordTimes[:2-storedCount]) {
 			t.Errorf("stored_count=%d: is_duplicate=%t rejected_count=%d", storedCount, isDuplicate, rejectedCount)
 		}
-		manager.options.Store = storeWithRows{manager.options.Store, 2}
 		if isDuplicate, rejectedCount := resend(source); !isDuplicate || rejectedCount != 0 {
 			t.Errorf("stored_count=%d: the next retry has is_duplicate=%t rejected_count=%d",
 				storedCount, isDuplicate, rejectedCount)
@@ -149,21 +131,21 @@ func TestExpiredBatchOfAFormerRouteStoresItsMissingRows(t *testing.T) {
 	}
 }
 
-func TestUntimedRowOfAFormerRouteIsSearchedForAtItsReceiveTime(t *testing.T) {
+func TestUntimedRowOfAFormerRouteIsLocatedByItsReceiveTime(t *testing.T) {
 	for _, isRowStored := range []bool{true, false} {
 		cluster, source := newTestCluster(t), newTestBatch(Metadata{BatchID: "a"}, "body", time.Second)
 		source.recordTimes = append(source.recordTimes, 0)
+		source.receiveTime = testStartTime
 		cluster.mustSend(t, source)
 		cluster.flushAndRelease(t)
-		cluster.expireFlushedPart(t)
+		expiredTime := source.receiveTime
+		if isRowStored {
+			expiredTime--
+		}
+		cluster.expireRows(t, []int64{expiredTime}, []int64{expiredTime + 1, source.recordTimes[0]})
 		manager := cluster.leader.replica.manager
 		manager.setLeaderHint(0, cluster.transport.Self())
 		rpc.Register(cluster.transport, lookupMethod, manager.handleLookup)
-		store := storeWithTimes{manager.options.Store, source.recordTimes[:1]}
-		if isRowStored {
-			store.times = []int64{source.recordTimes[0], source.receiveTime}
-		}
-		manager.options.Store = store
 		source.Stream.Source, source.receiveTime = "renamed", source.receiveTime+int64(time.Minute)
 		batch := cluster.decodeBatch(source)
 		batch.FormerRoutes = []Route{{Source: testStream.Source}}

@@ -3,12 +3,12 @@ package shard
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
-	"github.com/epochstore/epochstore/internal/catalog"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/shard/batchindex"
 	"github.com/epochstore/epochstore/internal/tier"
@@ -32,10 +32,21 @@ func (c *Counts) getStored() storedCounts {
 	}
 }
 
+// setDuplicateCounts gives a duplicate the rejections of its first attempt, and adds its uncertain rows.
+func (m *Manager) setDuplicateCounts(ctx context.Context, batch *Batch) error {
+	sentCount := batch.Counts.RecordCount + batch.Counts.RejectedCount
+	first, err := m.addRemovedRejections(ctx, batch, batch.firstCounts)
+	if err == nil {
+		err = m.setFirstCounts(ctx, batch, first)
+	}
+	batch.Counts.rejectUncertainRows(int64(batch.uncertainRowCount))
+	batch.Counts.RejectedCount = min(batch.Counts.RejectedCount, sentCount) // A record can have been counted twice.
+	return err
+}
+
 // setFirstCounts replaces the counts of a duplicate with those of its first attempt, if that is known.
-func (m *Manager) setFirstCounts(ctx context.Context, batch *Batch) error {
-	counts, first := &batch.Counts, batch.firstCounts
-	switch {
+func (m *Manager) setFirstCounts(ctx context.Context, batch *Batch, first *storedCounts) error {
+	switch counts := &batch.Counts; {
 	case first == nil || *first == counts.getStored():
 	case first[0] != 0 && int64(first[0]) >= counts.RejectedCount:
 		counts.replaceStored(*first)
@@ -51,31 +62,56 @@ func (c *Counts) replaceStored(first storedCounts) {
 	c.RejectedMessage = earlierRejectionMessage
 }
 
-// reduceRejections gives a duplicate the counts of a first attempt whose limits admitted more records, unless a record
-// is gone that this attempt cannot store.
-func (m *Manager) reduceRejections(ctx context.Context, batch *Batch, first storedCounts) error {
-	payload := batch.sentPayload
-	payload.Options.MinTime, payload.Options.MaxTime, payload.Options.RefusedRows = 0, 0, nil
+// decodeWithoutLimits returns the counts and the rows that batch has without limits. With keepsTimeBounds, it
+// still rejects the records outside the range of valid times.
+func (b *Batch) decodeWithoutLimits(
+	ctx context.Context, keepsTimeBounds bool,
+) (counts Counts, query tier.PartQuery, err error) {
+	payload := b.sentPayload
+	if payload.Options.RefusedRows = nil; !keepsTimeBounds {
+		payload.Options.MinTime, payload.Options.MaxTime = 0, 0
+	}
 	payload.Options.Limits = otlp.Limits{MaxAttributeCount: math.MaxInt32, MaxNestingDepth: math.MaxInt32}
-	var counts Counts
-	var times model.TimeRange
-	err := admission.Run(ctx, func(context.Context) (err error) {
-		counts, err = payload.decodeInChunks(func(chunk *block.Records) { times = times.Union(getTimeRange(chunk.Times)) })
+	err = admission.Run(ctx, func(context.Context) (err error) {
+		counts, err = payload.decodeInChunks(func(chunk *block.Records) {
+			query.Times = append(query.Times, chunk.Times...)
+		})
 		return err
 	})
+	slices.Sort(query.Times)
+	query.Rows, query.LastEpoch = b.selectRows(getTimeRange(query.Times)), anyEpoch
+	return counts, query, err
+}
+
+// addRemovedRejections returns first with the records that only the current limits reject, if those can have been
+// removed. For example, the first attempt has rejected record A and stored B, which is now lost and exceeds a limit.
+func (m *Manager) addRemovedRejections(ctx context.Context, batch *Batch, first *storedCounts) (*storedCounts, error) {
+	state := m.options.Catalog.State()
+	if first == nil || first[0] == 0 || batch.Counts.RejectedCount == 0 ||
+		batch.entry.removalStamp == 0 && !state.HasLosses() {
+		return first, nil
+	}
+	counts, query, err := batch.decodeWithoutLimits(ctx, true)
+	total := *first
+	if inventory := state.BuildRowInventory(query.Rows, anyEpoch); inventory.CanBeRemoved(query.Rows.Times) {
+		total[0] += uint64(max(batch.Counts.RejectedCount-counts.RejectedCount, 0))
+	}
+	return &total, err
+}
+
+// reduceRejections gives a duplicate the counts of a first attempt whose limits admitted more records, unless a record
+// can have been removed that this attempt cannot store.
+func (m *Manager) reduceRejections(ctx context.Context, batch *Batch, first storedCounts) error {
+	counts, query, err := batch.decodeWithoutLimits(ctx, false)
 	if err != nil {
 		return err
 	}
-	if presence := m.getRowPresence(batch, times); presence != catalog.RowsHaveFiles {
-		admittedCount := max(int64(first[0])-counts.RejectedCount, 0) // Only the first attempt has rejected these.
-		query := tier.RowQuery{
-			ChecksOnlyDamage: presence == catalog.RowsCanBeDamaged, AcceptsPartialGroups: admittedCount > 0,
+	if state := m.options.Catalog.State(); !state.HasOnlyFiles(query.Rows) {
+		if err := m.options.Store.CheckParts(ctx, query); err != nil {
+			return wrapResendError(err)
 		}
-		storedRows, err := searchChunks(payload, func(rows *block.Block) ([]uint32, error) {
-			return m.options.Store.FindStoredRows(ctx, rows, query)
-		})
-		if err != nil || int64(len(storedRows)) < counts.RecordCount-admittedCount {
-			return wrapSearchError(err)
+		if inventory := state.BuildRowInventory(query.Rows, anyEpoch); inventory.CanBeRemoved(query.Rows.Times) {
+			return nil
 		}
 	}
 	if first[0] == 0 {
@@ -97,6 +133,29 @@ func (e *entry) getIdentityKey() batchindex.Key { return cmp.Or(e.contentKey, e.
 
 func hashCountKey(identityKey batchindex.Key, countIndex int) batchindex.Key {
 	return hashRecordKey(append([]byte{domainCount, byte(countIndex)}, identityKey[:]...))
+}
+
+// These positions follow receiveTimeLowPosition. The values affect the keys stored on disk.
+const (
+	stampPosition   = 6
+	partialPosition = 7 // See earlierAttempt.isPartial.
+)
+
+func hashStampKey(logEntry *entry) batchindex.Key {
+	identity := append([]byte{domainCount, stampPosition}, logEntry.contentKey[:]...)
+	return hashRecordKey(binary.LittleEndian.AppendUint64(identity, uint64(logEntry.removalStamp)))
+}
+
+// addStampRecordLocked files the removal stamp of logEntry like record, which has its content key.
+func (r *replica) addStampRecordLocked(logEntry *entry, record batchindex.Record) {
+	if logEntry.hasStamp {
+		record.Key = hashStampKey(logEntry)
+		r.addRecordLocked(record)
+	}
+	if logEntry.hasStamp && record.IsPartial {
+		record.Key = hashCountKey(logEntry.contentKey, partialPosition)
+		r.addRecordLocked(record)
+	}
 }
 
 // addCountRecordsLocked files the counts of logEntry like record, which has its identity key.

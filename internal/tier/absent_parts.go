@@ -76,14 +76,14 @@ func (s *Store) findAndCommitLosses(
 	}
 	survivingParts, err := s.Bucket.RemoveLostParts(ctx, parts, maxWait)
 	if err == nil {
-		_, err = s.commitAbsences(ctx, s.selectLostParts(parts, manifest), catalog.AbsenceCommand{})
+		_, err = s.commitAbsences(ctx, s.selectLostParts(parts, manifest), false)
 	}
 	return survivingParts, err
 }
 
 // commitAbsences looks up each object once more, since a node remembers a loss. It reports whether one has returned.
-// The lost parts get the ResendEpoch and HasUntimedResend of resend.
-func (s *Store) commitAbsences(ctx context.Context, lost lostParts, resend catalog.AbsenceCommand) (hasReturned bool, err error) {
+// isFinal is that of catalog.Absence.
+func (s *Store) commitAbsences(ctx context.Context, lost lostParts, isFinal bool) (hasReturned bool, err error) {
 	parts := slices.DeleteFunc(slices.Clone(lost.parts), func(entry *catalog.Part) bool { return entry.Absence.IsFinal })
 	chunkSize := maxAbsenceCount
 	if lost.unarchive != nil { // The file has one tenant, and its parts get other IDs.
@@ -91,16 +91,13 @@ func (s *Store) commitAbsences(ctx context.Context, lost lostParts, resend catal
 	}
 	for chunk := range slices.Chunk(parts, chunkSize) {
 		exists, err := s.checkObjects(ctx, chunk)
-		command := resend
-		command.Unarchive = lost.unarchive
+		command := catalog.AbsenceCommand{Unarchive: lost.unarchive, IsFinal: isFinal}
 		for index, entry := range chunk {
 			hasReturned = hasReturned || exists[index]
 			isReturning := entry.Absence.ReturnIndex != 0
-			lacksResend := resend.ResendEpoch != 0 && entry.Absence.ResendEpoch == 0 ||
-				resend.HasUntimedResend && !entry.Absence.HasUntimedResend
 			if exists[index] && entry.IsAbsent() && !isReturning {
 				command.Returned = append(command.Returned, entry.ID)
-			} else if !exists[index] && (!entry.IsAbsent() || isReturning || lacksResend) {
+			} else if !exists[index] && (!entry.IsAbsent() || isReturning || isFinal) {
 				command.Lost = append(command.Lost, entry.ID)
 			}
 		}
@@ -112,6 +109,15 @@ func (s *Store) commitAbsences(ctx context.Context, lost lostParts, resend catal
 		}
 	}
 	return hasReturned, nil
+}
+
+// FinalizeAbsences must precede the storing of rows that the absent parts can have. It fails if one has returned.
+func (s *Store) FinalizeAbsences(ctx context.Context, parts []*catalog.Part) error {
+	hasReturned, err := s.commitAbsences(ctx, lostParts{parts: parts}, true)
+	if err == nil && hasReturned {
+		return model.Errorf(model.CodeUnavailable, "its rows can be in an object that has just returned")
+	}
+	return err
 }
 
 // checkObjects reports for each of parts whether its object exists. A node without a bucket finds none.

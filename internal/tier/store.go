@@ -32,10 +32,9 @@ type Store struct {
 	readers    *cache.Cache[model.PartID, *part.Reader]
 	coldRanges *RangeCache
 
-	rowSearchSlots *admission.Semaphore
-	restoredTimes  restoredTimes
-	intactChecks   *cache.Cache[intactCheck, struct{}]
-	rewrites       sync.Map // The keys are the inputs of TrackRewrite, as *[]*catalog.Part.
+	blockCheckSlots *admission.Semaphore
+	intactChecks    *cache.Cache[intactCheck, struct{}]
+	rewrites        sync.Map // The keys are the inputs of TrackRewrite, as *[]*catalog.Part.
 	// ListManifestParts is that of the Options.
 	ListManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error)
 }
@@ -55,7 +54,7 @@ func OpenStore(options Options) (*Store, error) {
 	store := &Store{
 		Node: node, Bucket: bucket.New(node, options.Objects), Disk: directory,
 		readers: cache.New[model.PartID, *part.Reader](cacheBytes / 2), coldRanges: NewRangeCache(cacheBytes / 2),
-		rowSearchSlots: newRowSearchSlots(), ListManifestParts: options.ListManifestParts,
+		blockCheckSlots: newBlockCheckSlots(), ListManifestParts: options.ListManifestParts,
 		intactChecks: cache.New[intactCheck, struct{}](intactCheckCacheBytes),
 	}
 	store.registerMetrics()

@@ -2,10 +2,17 @@ package tier
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
 )
+
+// maskPrefix starts redact.Mask, and the masks with a hash.
+var maskPrefix = strings.TrimSuffix(redact.Mask, "]")
 
 // maxBatchWait is how long the request for a batch, whose sender retries, waits for a missing object.
 const maxBatchWait = 5 * time.Second
@@ -15,7 +22,6 @@ const maxBatchWait = 5 * time.Second
 // isSelected must select a manifest file if it selects one of its parts.
 func (s *Store) listSurvivingParts(
 	ctx context.Context, isSelected func(*catalog.Part) bool,
-	listManifestParts func(context.Context, *catalog.Part) ([]catalog.Part, error),
 ) (parts []*catalog.Part, losses []lostParts, _ error) {
 	selectedEntries := s.Catalog.State().ListParts(func(entry *catalog.Part) bool {
 		return entry.IsLive() && isSelected(entry)
@@ -31,7 +37,7 @@ func (s *Store) listSurvivingParts(
 			parts = append(parts, entry)
 			continue
 		}
-		listedParts, err := listManifestParts(ctx, entry)
+		listedParts, err := s.ListManifestParts(ctx, entry)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -78,9 +84,23 @@ func (s *Store) IsLostWithRows(ctx context.Context, index *catalog.Part, rows ca
 	if !s.IsLost(ctx, index) {
 		return false
 	}
-	selectors := []catalog.Selector{allowMaskedServices(rows)}
+	if slices.ContainsFunc(rows.Services, hasMask) {
+		rows.Services = nil
+	}
 	parts, _, err := s.listSurvivingParts(ctx, func(entry *catalog.Part) bool {
-		return index.CanIndex(entry) && (rows.Tenant == "" || canHaveRows(entry, selectors))
-	}, s.ListManifestParts)
+		return index.CanIndex(entry) && (rows.Tenant == "" || canHaveRows(entry, rows))
+	})
 	return err == nil && len(parts) == 0
+}
+
+// hasMask reports whether a redaction has changed service, which can then stand for any.
+func hasMask(service string) bool { return strings.Contains(service, maskPrefix) }
+
+func canHaveRows(entry *catalog.Part, rows catalog.Selector) bool {
+	if slices.ContainsFunc(entry.Segments, func(segment model.Segment) bool {
+		return hasMask(segment.FirstService + segment.LastService)
+	}) {
+		rows.Services = nil
+	}
+	return rows.Matches(entry)
 }

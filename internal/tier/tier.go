@@ -13,10 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/tier/member"
 )
 
-// MinWindowDuration is the length of the shortest time window. A merge keeps the rows of one origin and such a window
-// together.
-const MinWindowDuration = 5 * time.Second
-
 // Options configures a Store.
 type Options struct {
 	Directory string // Holds this node's copies and nothing else.

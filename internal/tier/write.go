@@ -38,6 +38,14 @@ func (s *Store) Put(ctx context.Context, data []byte, tier model.Tier) ([]catalo
 	return s.put(ctx, part.File{Data: data, Checksum: xxh3.Hash(data)}, s.newRequestWithoutObject(tier, nil))
 }
 
+// PutBatchIndex is Put for a hot file whose third copy needs no spare capacity. The file is small, and its keys must
+// survive each loss that their rows survive.
+func (s *Store) PutBatchIndex(ctx context.Context, data []byte) ([]catalog.Location, error) {
+	request := s.newRequestWithoutObject(model.Hot, nil)
+	request.IsSmall = true
+	return s.put(ctx, part.File{Data: data, Checksum: xxh3.Hash(data)}, request)
+}
+
 // PutPart stores an encoded part like Put, and returns its manifest entry.
 func (s *Store) PutPart(ctx context.Context, file part.File, tier model.Tier) (catalog.Part, error) {
 	locations, err := s.put(ctx, file, s.newRequestWithoutObject(tier, nil))

@@ -8,7 +8,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A canceled erasure makes later ones of other rules incomplete](canceled-erasure-makes-others-incomplete.md)
 - [An alert that outlasted its inhibition does not page in a catch-up](catch-up-loses-page-after-inhibition.md)
 - [Coverage that lacks the evidence to decide](coverage-without-evidence.md)
-- [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [Recorded samples stay low after their data has arrived](incomplete-samples-stay-low.md)
 - [An instant query omits a lone sample that a range query shows](instant-query-omits-lone-sample.md)
 - [Wrong answers in `bench investigations`](investigation-benchmark-wrong-answers.md)
@@ -30,7 +29,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Lines with one timestamp lose their order](logql-reorders-lines-of-one-time.md)
 - [A pushed `unknown_service` label is replaced](logql-replaces-unknown-service.md)
 - [A lost manifest file that had expired blocked every erasure](lost-expired-manifest-blocks-erasures.md)
-- [A masked row is taken for that of any host of a gateway](masked-host-matches-any-gateway-host.md)
 - [A moved and then deleted recording rule leaves no stale marker](moved-and-deleted-rule-leaves-series.md)
 - [A nested level overrides the numeric level of Pino](nested-level-overrides-pino.md)
 - [A new pod on a host without watermarks adds rows to a complete window](new-pod-without-watermarks-enters-complete-window.md)
@@ -41,7 +39,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A recreated rule group does not start while the bucket is down](recreated-rule-group-waits-for-bucket.md)
 - [A restart of all nodes at full load did not recover (not reproduced)](restart-of-all-nodes-under-load.md)
 - [Restarted replicas wait for a missing node (open)](restart-waits-for-missing-node.md)
-- [A restore forgets which parts can have resends](restore-forgets-order-of-resends.md)
 - [Rollup files keep the cells of expired rows](rollups-outlive-retention.md)
 - [Rule groups that record one metric name waited for each other](rule-groups-sharing-a-record-name-stall.md)
 - [Rules evaluated expired ranges as empty](rules-ignore-expiry.md)
@@ -96,8 +93,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [Open: a recording is complete at once](recording-is-complete-at-once.md)
 - [The repeat of an erasure from before `finalize-upgrade` is complete with copies left](repeat-after-finalization-is-complete.md)
 - [The repeat of an incomplete erasure was complete](repeat-of-incomplete-erasure-is-complete.md)
-- [A resend doubled the surviving lines of a batch that a merge had divided](resend-doubles-divided-batch.md)
-- [The resend of a lost batch is a duplicate of an equal batch](resend-matches-equal-batch.md)
 - [A damaged restored object stopped a stream](resends-damaged-restored-object.md)
 - [A restore lacks the last minutes before the loss of all machines](restore-lacks-five-minutes.md)
 - [A revoked token can recover a cluster that has no catalog](revoked-token-works-without-catalog.md)
@@ -279,6 +274,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [An empty value lost the rest of its line](empty-value-deletes-rest-of-line.md)
 - [An end of an instance hid its undelivered records](end-hides-backlog.md)
 - [An episode had the wrong start, or was split](episode-omits-start-of-late-alert.md)
+- [One resent row removed its equal from each of two returned parts](equal-lines-of-two-returned-parts.md)
 - [An equal row of another batch stood for a lost row](equal-row-stands-for-lost-row.md)
 - [A limited erasure masked arriving records outside its scope](erasure-masks-records-outside-its-scope.md)
 - [An erasure masked unrelated incidents and numbers](erasure-masks-unrelated-incident.md)
@@ -552,6 +548,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A mask made a JSON body invalid](mask-makes-json-body-invalid.md)
 - [A masked label matched another series](mask-matches-other-series.md)
 - [A returned part doubled resent records whose source a rule had changed](masked-host-doubles-returned-part.md)
+- [A masked row is taken for that of any host of a gateway](masked-host-matches-any-gateway-host.md)
 - [A changed mask hid the stored rows of a resend](masked-retry-doubles.md)
 - [A masked series counted as a new one](masked-series-counts-twice.md)
 - [A returned part doubled resent points whose service a rule had masked](masked-service-doubles-returned-points.md)
@@ -699,7 +696,9 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [The log of a request was named as a release](request-log-becomes-trigger.md)
 - [A fleet-wide request waits for the rebuild of a rollup gap (open)](request-waits-for-rollup-gap.md)
 - [After a recovery, a resend was a duplicate of rows that were gone](resend-after-recovery-is-dropped.md)
+- [A resend doubled the surviving lines of a batch that a merge had divided](resend-doubles-divided-batch.md)
 - [A resend from the printed restore point was stored twice](resend-from-restore-point-doubles.md)
+- [The resend of a lost batch is a duplicate of an equal batch](resend-matches-equal-batch.md)
 - [A resend was dropped because of another batch's rows](resend-matches-rows-of-another-batch.md)
 - [A resend was dropped because another resend had the same rows](resend-shares-rows-with-another-resend.md)
 - [A gateway's first watermark made it the successor of a host that it never carried](resends-gateway-succeeds-host.md)
@@ -714,6 +713,7 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A restore and a backup checked no object of a manifest file](restore-checks-no-archived-object.md)
 - [After a restore, a repeated log line was taken for a resend](restore-drops-repeated-log-line.md)
 - [A restore from before an erasure returned its values without a notice](restore-forgets-erasure.md)
+- [A restore forgets which parts can have resends](restore-forgets-order-of-resends.md)
 - [A restore adopted a backup whose objects the bucket lacked](restore-ignores-missing-objects.md)
 - [A restore imported all parts in one catalog entry](restore-is-one-catalog-entry.md)
 - [After a restore, points without a time were stored in 1970](restore-lifts-the-retention-of-new-records.md)

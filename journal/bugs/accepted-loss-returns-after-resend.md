@@ -34,3 +34,5 @@ A new record that equals a lost one in its source, time and values counts as its
 `TestReturningPartAwaitsEarlierResendsAndRefusesLaterOnes`, `TestFlushOfResendsAwaitsARunningSearch`, `TestPartStaysOmittedOnlyIfAnUntimedBatchHasOneOfItsLines` and `TestOnlyAResendWithoutTimesIsRecordedAsUntimed` each failed without their part of the fix.
 `TestAcceptedLossIsAGapUntilItsObjectReturns` and `TestAbsenceChangesNoSealedEpoch` cover the absence itself. `TestOtherLinesOfAPartReturnAfterAnUntimedResend` is expected to fail.
 On processes, about 420 batches of 9 kinds and 9 identities had exact counts after a partial resend and after one that overlapped the return. Before, 152 of 406 stayed omitted.
+
+Since 0.7.0, [any resend](../identity-decides-duplicates.md) keeps the part omitted: `resend_omits_returned_part` and `resend_rejects_records_beside_surviving_part`.

@@ -1,6 +1,6 @@
 # One resent row removed its equal from each of two returned parts
 
-Status: open
+Status: fixed
 
 **Found by** independent model testers (`equal_lines_in_two_lost_parts`, `return_beside_equal_lines`), in the fix of [the return of an accepted loss](accepted-loss-returns-after-resend.md).
 
@@ -27,3 +27,5 @@ Like a batch index, it keeps hashes of rows that are erased later.
 **Test.** `TestResentRowReplacesARowOfOnlyOnePart`, its form `AcrossARestart`, `TestMaskedResendReplacesARowOfOnlyOnePart`, `TestResentRowThatIsMaskedBetweenTwoReturnsIsUsedOnce` and `TestEqualRowsOfAnotherTenantUseUpNoResend` failed without their fixes.
 `TestLostResendIsRemovedLikeItsLostOriginal` is the opposite. `TestPartStaysOmittedWithoutTheHashesOfAnEarlierReturn` has the lost object.
 `TestMaskedResendThatIsMaskedAgainBetweenTwoReturnsIsUsedOnce` is expected to fail.
+
+**Fix.** Since 0.7.0, [rows are no longer compared](../identity-decides-duplicates.md).

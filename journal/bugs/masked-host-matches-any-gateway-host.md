@@ -1,6 +1,6 @@
 # A masked row is taken for that of any host of a gateway
 
-Status: open
+Status: fixed
 
 **Found by** an independent model tester (`masked_host_matches_any_gateway_host`).
 
@@ -17,3 +17,5 @@ For the duplicate, `hashCandidates` assigns the resent row to the named sender, 
 **Cost.** None in speed, availability or format. Keeping d62de8b3 costs the duplicate above.
 
 **Test.** `TestLineOfAMaskedHostReplacesNoLineOfAnotherHostOfAGateway` is an expected failure for the loss. The duplicate has no test.
+
+**Fix.** Since 0.7.0, [rows are no longer compared](../identity-decides-duplicates.md).

@@ -1,6 +1,6 @@
 # A resend doubled the surviving lines of a batch that a merge had divided
 
-Status: limit
+Status: fixed
 
 **Found by** a model, from an independent model tester's lead. It is reproduced with a real merge in a Go test, and not on processes, whose outputs have 128 MiB.
 
@@ -18,3 +18,5 @@ Counting them would lose that batch's lines. A merge cannot avoid the division e
 **Cost.** None in speed or format. The parts of a manifest file get one epoch when one of them is lost. If two of those meet in a service, equal lines of a concurrent batch of the same origin at two such times count as the batch's own.
 
 **Test.** `TestRowsOfABatchThatAMergeHasDividedAreFoundBesideALostOutput` failed without the fix, and `TestLinesThatNeighboringBatchesRepeatDoNotCountAsStored` is its opposite. `TestLinesThatAConcurrentBatchRepeatsDoNotCountAsStored` failed with the first form. `TestFirstTimeOfADividedBatchIsFoundBesideALostOutput` is expected to fail.
+
+**Fix.** Since 0.7.0, [rows are no longer compared](../identity-decides-duplicates.md).

@@ -1,6 +1,6 @@
 # The resend of a lost batch is a duplicate of an equal batch
 
-Status: limit
+Status: fixed
 
 **Found by** an independent model tester (`all-equal` of `equal_prefix_is_not_resent`).
 
@@ -14,3 +14,5 @@ Status: limit
 **Cost.** None.
 
 **Test.** `TestBatchThatEqualsAnotherIsMissingWithItsPart` is expected to fail (`resend_matches_equal_batch`).
+
+**Fix.** Since 0.7.0, [rows are no longer compared](../identity-decides-duplicates.md).

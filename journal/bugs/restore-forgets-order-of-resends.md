@@ -1,6 +1,6 @@
 # A restore forgets which parts can have resends
 
-Status: open
+Status: fixed
 
 **Found by** a model, from the code of [the return of an accepted loss](accepted-loss-returns-after-resend.md).
 
@@ -17,3 +17,5 @@ An exact fix keeps the earlier cluster's epochs in each imported entry and manif
 **Cost.** None.
 
 **Test.** `TestRestoredPartKeepsALineThatEqualsOneFromBeforeItsLoss` is expected to fail (`restore_forgets_order_of_resends`).
+
+**Fix.** Since 0.7.0, [rows are no longer compared](../identity-decides-duplicates.md).

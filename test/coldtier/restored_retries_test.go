@@ -63,6 +63,14 @@ func verifyRetriesAfterRestore(t *testing.T, hasRestorePoint bool) {
 	t.Cleanup(server.Close)
 	start := time.Now().Add(-100 * model.Day).Truncate(time.Hour)
 	var commitTokens []string
+	// expectRejections applies to the next batch. A backup without batch identities cannot tell a retry from a new
+	// batch.
+	var expectedRejectedCount int64
+	expectRejections := func(countWithoutRestorePoint int64) {
+		if !hasRestorePoint {
+			expectedRejectedCount = countWithoutRestorePoint
+		}
+	}
 	// Each character of accounts is the attribute of one log record at each of offsets.
 	sendLogs := func(connection *client.Client, id, accounts string, offsets ...time.Duration) (isDuplicate bool) {
 		var records []string
@@ -79,10 +87,11 @@ func verifyRetriesAfterRestore(t *testing.T, hasRestorePoint bool) {
 			StreamKey: client.StreamKey{Signal: client.Logs, Source: "host"}, ID: id, Payload: client.Payload{Body: body},
 		})
 		requireSuccess(t, err)
-		if acknowledgement.RejectedCount != 0 {
-			t.Errorf("batch_id=%s has rejected_count=%d", id, acknowledgement.RejectedCount)
+		if acknowledgement.RejectedCount != expectedRejectedCount {
+			t.Errorf("batch_id=%s has rejected_count=%d, expected %d", id, acknowledgement.RejectedCount,
+				expectedRejectedCount)
 		}
-		commitTokens = append(commitTokens, acknowledgement.CommitToken)
+		commitTokens, expectedRejectedCount = append(commitTokens, acknowledgement.CommitToken), 0
 		return acknowledgement.IsDuplicate
 	}
 	original, connection := startCluster(t, server.URL+"/telemetry")
@@ -105,9 +114,10 @@ func verifyRetriesAfterRestore(t *testing.T, hasRestorePoint bool) {
 	requireSuccess(t, err)
 
 	commitTokens = nil
-	if sendLogs(connection, "3", "xy", partlyColdOffsets...) != hasRestorePoint ||
-		!sendLogs(connection, "3", "xy", partlyColdOffsets...) {
-		t.Error("a partly cold batch is not stored once")
+	for _, isDuplicate := range []bool{hasRestorePoint, true} {
+		if expectRejections(2); sendLogs(connection, "3", "xy", partlyColdOffsets...) != isDuplicate {
+			t.Error("a partly cold batch is not stored once")
+		}
 	}
 	for _, rowTime := range []time.Time{start, start.Add(partlyColdOffsets[1])} {
 		rows := readRows(t, connection, rowTime, commitTokens...)
@@ -115,20 +125,25 @@ func verifyRetriesAfterRestore(t *testing.T, hasRestorePoint bool) {
 			t.Errorf("the partly cold batch has row_count=%d for one record from time=%s", count, rowTime)
 		}
 	}
-	if !sendLogs(connection, "1", "aab", time.Nanosecond) {
+	if expectRejections(3); !sendLogs(connection, "1", "aab", time.Nanosecond) {
 		t.Error("the retry of a restored batch is stored again")
 	}
-	for _, accounts := range []string{"c", "abc", "aaab"} {
-		if sendLogs(connection, accounts, accounts, time.Nanosecond) {
+	newIDPrefix := ""
+	if !hasRestorePoint {
+		newIDPrefix = "accept-duplicates-"
+	}
+	for _, accounts := range []string{"c", "abc", "aaab", "aab"} {
+		if sendLogs(connection, newIDPrefix+accounts, accounts, time.Nanosecond) {
 			t.Errorf("the new batch with accounts=%s is a duplicate", accounts)
 		}
 	}
 	requireSuccess(t, connection.Compact(t.Context()))
-	if sendLogs(connection, "second c", "c", time.Nanosecond) {
+	if sendLogs(connection, newIDPrefix+"second c", "c", time.Nanosecond) {
 		t.Error("a new batch is a duplicate of cold rows that no backup had")
 	}
-	// Without batch identities, another sender can have produced rows with times in whole seconds.
-	if sendLogs(connection, "2", "a", time.Second) != hasRestorePoint || sendLogs(connection, "equal to 2", "a", time.Second) {
+	expectRejections(1)
+	if !sendLogs(connection, "2", "a", time.Second) ||
+		sendLogs(connection, newIDPrefix+"equal to 2", "a", time.Second) {
 		t.Error("the ID does not decide whether a batch with times in whole seconds is a retry")
 	}
 }

@@ -97,7 +97,7 @@ func (b *Index) isStillLost(ctx context.Context, entry *catalog.Part) bool {
 // skipLostFile fails unless search can do without a lost file.
 func (b *Index) skipLostFile(ctx context.Context, entry *catalog.Part, search *Search) error {
 	search.LostEpoch, search.HasLostObject = max(search.LostEpoch, entry.BeginEpoch), search.HasLostObject || !isAbandoned(entry)
-	if search.CanCountRows || isAbandoned(entry) || b.store.IsLostWithRows(ctx, entry, search.Rows) {
+	if search.CanSkipLostObjects || isAbandoned(entry) || b.store.IsLostWithRows(ctx, entry, search.Rows) {
 		return nil
 	}
 	return model.Errorf(model.CodeUnavailable, "batch index part=%d is lost, and stored records can be an earlier attempt of "+

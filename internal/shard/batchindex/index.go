@@ -36,7 +36,7 @@ type Catalog interface {
 
 // Store is the part of tier.Store that an Index uses.
 type Store interface {
-	Put(ctx context.Context, data []byte, tier model.Tier) ([]catalog.Location, error)
+	PutBatchIndex(ctx context.Context, data []byte) ([]catalog.Location, error)
 	Abandon(ctx context.Context, locations []catalog.Location)
 	ReadFile(ctx context.Context, entry *catalog.Part) ([]byte, error)
 	IsLost(ctx context.Context, entry *catalog.Part) bool
@@ -139,9 +139,11 @@ type Search struct {
 	LostEpoch model.EpochNumber
 	// HasLostObject means that such a file is an object, whose rows can return with it.
 	HasLostObject bool
-	// CanCountRows means that the caller can look for the rows of its batch instead of waiting for a lost object.
-	CanCountRows bool
-	// Rows has those of the batch. Without CanCountRows, the search fails while a lost object can have indexed such rows.
+	// CanSkipLostObjects means that the caller can decide by the times of its rows instead of waiting for a lost
+	// object.
+	CanSkipLostObjects bool
+	// Rows has those of the batch. Without CanSkipLostObjects, the search fails while a lost object can have indexed
+	// such rows.
 	Rows catalog.Selector
 }
 
@@ -242,7 +244,7 @@ func getCachedSize(file indexFile) int64 {
 
 // WriteFile stores and caches a file, and returns its manifest entry for the caller to commit.
 func (b *Index) WriteFile(ctx context.Context, file File) (catalog.Part, error) {
-	locations, err := b.store.Put(ctx, file.data, model.Hot)
+	locations, err := b.store.PutBatchIndex(ctx, file.data)
 	if err != nil {
 		return catalog.Part{}, fmt.Errorf("write batch index: %w", err)
 	}

@@ -32,8 +32,13 @@ func BoundReceiveTime(fileEndTime int64) int64 {
 func (b *Index) MergeFiles(ctx context.Context, shard model.ShardID) error {
 	state := b.catalog.State()
 	point, filesBySide := state.GetRestorePoint(), map[bool][]*catalog.Part{}
+	limit := state.GetMergeableIndexLimit(shard)
 	for _, file := range state.ListBatchIndexes(shard, model.AllTime) {
-		if file.Log.Shard == shard && file.Level != catalog.FinalLevel && !state.IsInOverduePoint(file) {
+		// After a merge, the rows of other resends would have an epoch that the keys of a lost part permit. See
+		// Search.KeyEpoch.
+		keepsEpoch := state.PrecedesLoss(file)
+		if file.Log.Shard == shard && file.Level != catalog.FinalLevel && !state.IsInOverduePoint(file) &&
+			file.Log.Through <= limit && !keepsEpoch {
 			// A backup with the key of a later batch, but without its rows, would drop that batch's resend.
 			filesBySide[point.Includes(file)] = append(filesBySide[point.Includes(file)], file)
 		}

@@ -17,10 +17,10 @@ const (
 )
 
 // runAbsenceUpdates calls tier.Store.UpdateAbsences on the planner, and at once after the operator has created or deleted
-// the key that accepts a loss. It then compares the returning parts with their resends.
+// the key that accepts a loss.
 func (m *Mover) runAbsenceUpdates(ctx context.Context) {
 	var wasAccepted bool
-	var nextTime, retryTime time.Time // Of the next pass. The latter applies after a failure or a comparison.
+	var nextTime, retryTime time.Time // Of the next pass. The latter applies after a failure or a returning part.
 	m.repeat(ctx, acceptancePollFactor*m.options.PollInterval, "state the loss of objects", func(ctx context.Context) error {
 		if !m.hasBucket || !m.isPlanner() {
 			nextTime = time.Time{}
@@ -40,10 +40,10 @@ func (m *Mover) runAbsenceUpdates(ctx context.Context) {
 			retryTime = time.Now().Add(time.Duration(objectCount) * pausePerObjectAfterFailure)
 		}
 		returningParts := m.listReturningParts()
-		if err = cmp.Or(err, m.compareReturnedParts(ctx, returningParts)); err != nil || len(returningParts) > 0 {
+		if err = cmp.Or(err, m.resolveReturningParts(ctx, returningParts)); err != nil || len(returningParts) > 0 {
 			nextTime = retryTime
 		}
-		return cmp.Or(err, m.pruneRemovedRows(ctx))
+		return cmp.Or(err, m.deleteRemovedRows(ctx))
 	})
 }
 

@@ -51,6 +51,20 @@ func TestAcceptedLossIsAGapUntilItsObjectReturns(t *testing.T) {
 }
 
 func TestOmittedObjectIsReportedUntilDuplicatesAreAccepted(t *testing.T) {
+	checkOmittedObject(t, func(c *testCluster, parts ...*catalog.Part) {
+		requireSuccess(t, c.nodes[0].store.FinalizeAbsences(t.Context(), parts))
+	})
+}
+
+func TestPartWithAResendOfRelease060IsOmittedUntilDuplicatesAreAccepted(t *testing.T) {
+	checkOmittedObject(t, func(c *testCluster, parts ...*catalog.Part) {
+		resendEpoch := c.state.GetNewestEpoch().Number + 1
+		c.mustCommit(
+			catalog.Command{Absence: &catalog.AbsenceCommand{Lost: listPartIDs(parts), ResendEpoch: resendEpoch}})
+	})
+}
+
+func checkOmittedObject(t *testing.T, recordResend func(*testCluster, ...*catalog.Part)) {
 	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.simulator.SetFaults(objsim.Faults{})
 	c.flush(0, c.buildBlock("a", 30*day, 10), c.buildBlock("a", 40*day, 10))
@@ -59,7 +73,7 @@ func TestOmittedObjectIsReportedUntilDuplicatesAreAccepted(t *testing.T) {
 	returned, lost := c.listLiveParts()[0], c.listLiveParts()[1]
 	c.acceptLoss(lost)
 	restoreObject := c.acceptReversibleLoss(returned)
-	c.mustCommit(catalog.Command{Absence: &catalog.AbsenceCommand{Lost: []model.PartID{returned.ID, lost.ID}, IsFinal: true}})
+	recordResend(c, returned, lost)
 	restoreObject()
 	var keys []string
 	var acceptanceKey string
@@ -84,7 +98,7 @@ func TestOmittedObjectIsReportedUntilDuplicatesAreAccepted(t *testing.T) {
 	}
 }
 
-func TestResendFindsTheRowsOfAnObjectThatHasJustReturned(t *testing.T) {
+func TestResendStoresNoRowsOfAnObjectThatHasJustReturned(t *testing.T) {
 	c, pointTime := restorePoints(t, "host")
 	entry := c.listLiveParts()[0]
 	c.archiveListableParts(*entry)
@@ -97,11 +111,12 @@ func TestResendFindsTheRowsOfAnObjectThatHasJustReturned(t *testing.T) {
 		t.Fatalf("parts=%v, expected one absent part", listPartIDs(parts))
 	}
 	restoreObject()
-	if _, err := c.countRestoredRows("host", pointTime); !model.HasCode(err, model.CodeUnavailable) {
+	err := c.nodes[0].store.FinalizeAbsences(t.Context(), c.listLiveParts())
+	if !model.HasCode(err, model.CodeUnavailable) {
 		t.Fatalf("error=%v, expected code=%s", err, model.CodeUnavailable)
 	}
-	if count, err := c.countRestoredRows("host", pointTime); err != nil || count != 1 || !c.isObjectPlanned(entry) {
-		t.Errorf("row_count=%d error=%v, expected 1 in a planned part", count, err)
+	if err := c.checkPoint(pointTime); err != nil || !c.isObjectPlanned(entry) {
+		t.Errorf("error=%v, expected a readable and planned part", err)
 	}
 }
 

@@ -207,9 +207,6 @@ func (c *testCluster) startNode(node *testNode, config nodeConfig) {
 	requireSuccess(c.t, err)
 	options := c.moverOptions
 	options.ObjectScrubPath, options.ColdHorizonPath = node.directory+".json", node.directory+".horizon"
-	if options.FlushResends == nil {
-		options.FlushResends = func(context.Context) error { return nil }
-	}
 	mover := New(store, options)
 	c.mutex.Lock()
 	node.Mover, node.status.Up, node.status.Lost = mover, true, false

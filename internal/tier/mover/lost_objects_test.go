@@ -16,7 +16,6 @@ import (
 	"github.com/epochstore/epochstore/internal/objsim"
 	"github.com/epochstore/epochstore/internal/objstore"
 	"github.com/epochstore/epochstore/internal/part"
-	"github.com/epochstore/epochstore/internal/tier"
 	"github.com/epochstore/epochstore/internal/tier/bucket"
 	"github.com/epochstore/epochstore/internal/waittest"
 )
@@ -136,7 +135,7 @@ func TestObjectThatBecomesVisibleIsNotLost(t *testing.T) {
 	c.waitUntil("a node without a bucket finds the loss", func() bool { return store.IsLost(t.Context(), entry) })
 }
 
-func TestStoredRowsAreCountedInAllSurvivingParts(t *testing.T) {
+func TestPartOfAManifestFileKeepsABatchIndexUntilItIsLost(t *testing.T) {
 	var archivedParts []catalog.Part
 	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.listManifestParts = func(context.Context, *catalog.Part) ([]catalog.Part, error) { return archivedParts, nil }
@@ -146,31 +145,7 @@ func TestStoredRowsAreCountedInAllSurvivingParts(t *testing.T) {
 	for _, node := range c.nodes {
 		node.stopMover()
 	}
-	blocks = append(blocks, c.buildBlock("a", 0, 8))
-	c.flush(0, blocks[3])
-	// It differs from a stored row only in an attribute.
-	otherRows := blocktest.Build("a", model.Logs, blocktest.Row{
-		"time": time.Unix(0, blocks[0].GetTimes()[0]), "service": "service-01", "attr.id": int64(0),
-	})
-	store, rows := c.nodes[0].store, block.Concatenate(append(blocks, otherRows)...)
-	expectCount := func(expected int) {
-		t.Helper()
-		var actual int
-		waittest.WaitForSuccess(t, waitTimeout, func() (err error) {
-			storedRows, err := store.FindStoredRows(t.Context(), rows, tier.RowQuery{AcceptsPartialGroups: true})
-			actual = len(storedRows)
-			return err
-		})
-		if actual != expected {
-			t.Errorf("stored_count=%d, expected %d", actual, expected)
-		}
-		storedRows, err := store.FindStoredRows(t.Context(), block.Concatenate(blocks...), tier.RowQuery{})
-		if err != nil || len(storedRows) != expected {
-			t.Errorf("whole groups have stored_count=%d error=%v, expected %d", len(storedRows), err, expected)
-		}
-	}
-	expectCount(15)
-
+	store := c.nodes[0].store
 	coldParts := slices.DeleteFunc(c.listLiveParts(), func(entry *catalog.Part) bool {
 		return entry.GetTier() != model.Cold
 	})
@@ -185,17 +160,16 @@ func TestStoredRowsAreCountedInAllSurvivingParts(t *testing.T) {
 		Inputs: archivedParts, Manifest: catalog.Part{Segments: coldParts[0].Segments, Locations: locations},
 	}})
 	c.acceptLoss(coldParts[1])
-	expectCount(14)
+	c.waitUntil("the part is lost", func() bool { return store.IsLost(t.Context(), coldParts[1]) })
 	index := &catalog.Part{BeginEpoch: c.state.GetNewestEpoch().Number, Times: coldParts[1].Times,
 		Locations: coldParts[1].Locations}
 	if store.IsLostWithRows(t.Context(), index, catalog.Selector{}) {
 		t.Error("a surviving part in a manifest file does not keep the index")
 	}
 	c.acceptLoss(coldParts[0])
-	expectCount(12)
-	if !store.IsLostWithRows(t.Context(), index, catalog.Selector{}) {
-		t.Error("a manifest file whose parts are lost keeps the index")
-	}
+	c.waitUntil("a manifest file whose parts are lost keeps no index", func() bool {
+		return store.IsLostWithRows(t.Context(), index, catalog.Selector{})
+	})
 }
 
 func TestDamagedBatchIndexIsReportedAfterOneRead(t *testing.T) {
@@ -263,28 +237,5 @@ func TestBatchDoesNotWaitForTheRetryTimeoutOfAMissingObject(t *testing.T) {
 	defer cancel()
 	if store.IsLost(ctx, &catalog.Part{Locations: []catalog.Location{{Copy: 1, Tier: model.Cold}}}) || ctx.Err() != nil {
 		t.Errorf("context_error=%v, expected the answer that the object is not lost yet", ctx.Err())
-	}
-}
-
-func TestEqualRowOfAnotherBatchDoesNotCountAsStored(t *testing.T) {
-	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	buildRows := func(bodies ...string) *block.Block {
-		var rows []blocktest.Row
-		for _, body := range bodies {
-			rows = append(rows, blocktest.Row{"time": testStartTime, "service": "checkout", "body": body})
-		}
-		return blocktest.Build("a", model.Logs, rows...)
-	}
-	c.flush(0, buildRows("retrying", "a", "b"))
-	for expected, rows := range map[int]*block.Block{
-		3: buildRows("retrying", "a", "b"), 0: buildRows("retrying", "c", "d"),
-	} {
-		waittest.WaitForSuccess(t, waitTimeout, func() error {
-			actual, err := countStoredRows(t, c.nodes[0].store, rows, 0)
-			if err == nil && actual != expected {
-				t.Errorf("stored_count=%d, expected %d", actual, expected)
-			}
-			return err
-		})
 	}
 }

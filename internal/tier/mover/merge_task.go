@@ -48,8 +48,6 @@ type mergeTask struct {
 	DefersUploads bool `cbor:",omitempty"`
 	// MaxPause is the time from its receipt during which the task pauses while its node is behind.
 	MaxPause time.Duration `cbor:",omitempty"`
-
-	omittedRows map[int][]bool // See part.MergeInput. It is set only in a local task with one input.
 }
 
 func (t *mergeTask) containsKey(tenant string, signal model.Signal, service string) bool {
@@ -67,7 +65,7 @@ func (t *mergeTask) mergeRows(
 		entry := t.Inputs[index]
 		inputs[index] = part.MergeInput{
 			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(t.Horizon),
-			CommitEpochs: t.CommitEpochs[entry.ID], OmittedRows: t.omittedRows,
+			CommitEpochs: t.CommitEpochs[entry.ID],
 		}
 		for _, info := range reader.ListBlocks() {
 			shortestAges[t.Policy.getShortestAge(info.Tenant)] = true

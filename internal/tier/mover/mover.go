@@ -58,8 +58,6 @@ type Options struct {
 	BackupInterval time.Duration
 	// IsObjectRetained, if set, postpones the deletion of an object. It is called only after a successful WriteBackup.
 	IsObjectRetained func(model.CopyID) bool
-	// FlushResends returns once each batch whose search for stored rows began before the call has failed or is in a part.
-	FlushResends func(context.Context) error
 	// GetTime returns the wall time for tier ages. Default time.Now.
 	GetTime func() time.Time
 }

@@ -143,6 +143,7 @@ func (p *pass) newRequest(entry *catalog.Part, tier model.Tier, maxLoad float64)
 	if !entry.HasObject() { // See planThirdFiles.
 		request.OptionalCount = max(p.classifyFiles(entry).durableCount-request.Count, 0)
 		request.IsOptionalSpare = p.thirdFilePolicy == bucket.SpareThirdFile
+		request.IsSmall = entry.Kind == catalog.BatchIndex
 	}
 	// A move to fewer files needs the bucket. One that keeps their number frees the hot disks during an outage too.
 	if tier > entry.GetTier() && (p.hasBucketJobFailed || len(request.FailureCounts) > 0) {

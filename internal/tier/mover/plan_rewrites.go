@@ -43,16 +43,16 @@ type mergeGroup struct {
 	tier   model.Tier // Rows of a lower tier would return to a higher one, or take the others with them.
 	// isInRestorePoint keeps later rows out of the parts that the next backup lists.
 	isInRestorePoint bool
-	// resendEpochIndex keeps earlier rows out of the parts with which an absent part will be compared.
-	resendEpochIndex int
+	// absenceEpochIndex keeps resent rows out of the parts that can have other rows of the batches of an absent part.
+	absenceEpochIndex int
 }
 
 func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 	groups, state := map[mergeGroup][]*catalog.Part{}, p.Catalog.State()
-	point, resendEpochs := state.GetRestorePoint(), p.listResendEpochs()
+	point, absenceEpochs := state.GetRestorePoint(), p.listAbsenceEpochs()
 	for _, entry := range p.selectLiveParts(p.isSmall) {
 		segment := &entry.Segments[0]
-		// FindStoredRows needs the first epoch of such a part to tell resent rows from those that had not expired.
+		// A resend needs the first epoch of such a part to tell resent rows from those that had not expired.
 		hasExpiredTimes := entry.Times.Start < state.GetExpiredTimes(segment.Tenant)[segment.Signal]
 		if hasExpiredTimes || !state.IsMergeable(entry) || p.bucket.IsKnownLost(entry) {
 			continue
@@ -62,7 +62,7 @@ func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 			p.policy.getWindow(p.policy.getShortestAge(segment.Tenant), entry.Times.Start),
 			p.getRequiredTier(entry, p.policy),
 			point.Includes(entry),
-			sort.Search(len(resendEpochs), func(index int) bool { return resendEpochs[index] > entry.AllRowsEpoch }),
+			sort.Search(len(absenceEpochs), func(index int) bool { return absenceEpochs[index] > entry.AllRowsEpoch }),
 		}
 		groups[group] = append(groups[group], entry)
 	}

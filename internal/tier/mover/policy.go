@@ -8,12 +8,11 @@ import (
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/tier"
 )
 
 // windowDurations are the lengths of time windows. Each divides the next, so windows are nested.
 var windowDurations = [...]time.Duration{
-	tier.MinWindowDuration, 15 * time.Second, time.Minute, 10 * time.Minute, time.Hour, 6 * time.Hour, 24 * time.Hour,
+	5 * time.Second, 15 * time.Second, time.Minute, 10 * time.Minute, time.Hour, 6 * time.Hour, 24 * time.Hour,
 }
 
 // windowsPerAge is the minimum ratio of a window's age to its length. A part moves and expires by its newest record,

@@ -54,9 +54,11 @@ type Request struct {
 	// IsOptionalSpare confines those files to spare capacity: to nodes with the tier's role that have not failed, are
 	// not degraded and stay below RefillFraction.
 	IsOptionalSpare bool
-	Kept            []catalog.Location // The files that it has already.
-	Preferred       []model.NodeID
-	Excluded        []model.NodeID
+	// IsSmall exempts the file from the load limit of IsOptionalSpare.
+	IsSmall   bool
+	Kept      []catalog.Location // The files that it has already.
+	Preferred []model.NodeID
+	Excluded  []model.NodeID
 	// FailureCounts has the nodes on which earlier attempts have failed. Those with the fewest failures are chosen.
 	FailureCounts map[model.NodeID]int
 	MaxLoad       float64 // The load that a chosen node may reach.
@@ -157,7 +159,9 @@ func (p *Placer) ChooseLocations(request Request) []catalog.Location {
 
 // chooseSpareNode is ChooseNode under the conditions of Request.IsOptionalSpare.
 func (p *Placer) chooseSpareNode(request Request, others []catalog.Location) *catalog.Node {
-	request.MaxLoad, request.RequiresRole = min(request.MaxLoad, RefillFraction), true
+	if request.RequiresRole = true; !request.IsSmall {
+		request.MaxLoad = min(request.MaxLoad, RefillFraction)
+	}
 	request.Excluded = slices.Clone(request.Excluded)
 	for _, node := range p.Nodes {
 		if node.IsDegraded() || request.FailureCounts[node.ID] > 0 {

@@ -10,7 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
-	"github.com/epochstore/epochstore/internal/tier"
 )
 
 // decodePoints returns one point of the same series and time for each of values.
@@ -27,43 +26,16 @@ func decodePoints(t *testing.T, source string, pointTime time.Time, values ...in
 	return builder.Snapshot()
 }
 
-func countStoredRows(t *testing.T, store *tier.Store, rows *block.Block, lastEpoch model.EpochNumber) (int, error) {
-	query := tier.RowQuery{LastEpoch: lastEpoch, AcceptsPartialGroups: rows.Signal != model.Logs}
-	storedRows, err := store.FindStoredRows(t.Context(), rows, query)
-	return len(storedRows), err
-}
-
-func TestStoredRowStandsForOneEqualRow(t *testing.T) {
-	c := newTestCluster(t, Options{}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
-	for _, node := range c.nodes {
-		node.stopMover()
-	}
-	store, pointTime := c.nodes[0].store, time.Unix(0, c.buildBlock("a", 0, 1).GetTimes()[0])
-	c.flush(0, decodePoints(t, "@shared-1", pointTime, 10))
-	for _, testCase := range []struct {
-		source        string
-		values        []int
-		expectedCount int
-	}{
-		{"@shared-1", []int{10}, 1}, {"@shared-5", []int{10}, 1}, {"host", []int{10}, 0},
-		{"@shared-1", []int{20}, 0}, {"@shared-1", []int{10, 10}, 1},
-	} {
-		count, err := countStoredRows(t, store, decodePoints(t, testCase.source, pointTime, testCase.values...), 0)
-		if err != nil || count != testCase.expectedCount {
-			t.Errorf("%+v: stored_count=%d error=%v", testCase, count, err)
+// countSurvivingRows returns the number of rows that a part can have from lastEpoch or earlier.
+func (c *testCluster) countSurvivingRows(rows *block.Block, lastEpoch model.EpochNumber) (count int) {
+	selector := catalog.Selector{Tenant: rows.Tenant, Signals: []model.Signal{rows.Signal}, Times: model.AllTime}
+	inventory := c.state.BuildRowInventory(selector, lastEpoch)
+	for _, rowTime := range rows.GetTimes() {
+		if inventory.CanSurvive(model.TimeRange{Start: rowTime, End: rowTime + 1}) {
+			count++
 		}
 	}
-
-	c.advanceTime(0)
-	laterRows := decodePoints(t, "host", pointTime, 30)
-	c.flush(0, laterRows)
-	parts := c.listLiveParts()
-	for position, expectedCount := range []int{0, 1} {
-		count, err := countStoredRows(t, store, laterRows, parts[position].BeginEpoch)
-		if err != nil || count != expectedCount {
-			t.Errorf("the epoch of part=%d has stored_count=%d error=%v, expected %d", position, count, err, expectedCount)
-		}
-	}
+	return count
 }
 
 func TestRowsKeepTheirCommitEpochAfterAnotherTenantExpires(t *testing.T) {
@@ -75,9 +47,8 @@ func TestRowsKeepTheirCommitEpochAfterAnotherTenantExpires(t *testing.T) {
 	batchIndex := catalog.Part{Kind: catalog.BatchIndex, BeginEpoch: entry.BeginEpoch, Times: entry.Times}
 	verifyStoredRows := func() {
 		t.Helper()
-		count, err := countStoredRows(t, c.nodes[0].store, rows, batchIndex.BeginEpoch)
-		if err != nil || count != rows.RowCount {
-			t.Errorf("stored_count=%d error=%v, expected %d", count, err, rows.RowCount)
+		if count := c.countSurvivingRows(rows, batchIndex.BeginEpoch); count != rows.RowCount {
+			t.Errorf("surviving_count=%d, expected %d", count, rows.RowCount)
 		}
 		if !slices.ContainsFunc(c.listLiveParts(), batchIndex.CanIndex) {
 			t.Errorf("no part retains the batch index of epoch=%d", batchIndex.BeginEpoch)
@@ -113,19 +84,11 @@ func countResentRowsAsOld(t *testing.T, retainedOffsets ...time.Duration) int {
 	c.advanceTime(0)
 	c.flush(0, resentRows)
 	c.compact()
-	count, err := countStoredRows(t, c.nodes[0].store, resentRows, indexEpoch)
-	requireSuccess(t, err)
-	return count
+	return c.countSurvivingRows(resentRows, indexEpoch)
 }
 
-func TestResentRowsAreNotMergedWithLaterRetainedRows(t *testing.T) {
-	if count := countResentRowsAsOld(t, -time.Millisecond, time.Millisecond); count != 0 {
-		t.Errorf("stored_count=%d, although the row was committed after the epoch of the search", count)
-	}
-}
-
-func TestResentRowsAreNotMergedWithRetainedRowsOfTheirTime(t *testing.T) {
-	if count := countResentRowsAsOld(t, 0); count != 0 {
-		t.Errorf("stored_count=%d, although the row was committed after the epoch of the search", count)
+func TestResentRowsAreNotMergedWithRetainedRows(t *testing.T) {
+	if count := countResentRowsAsOld(t, -2*time.Millisecond, -time.Millisecond); count != 0 {
+		t.Errorf("surviving_count=%d, although the row was committed after the epoch of its first attempt", count)
 	}
 }
