@@ -63,7 +63,7 @@ func (d *Dispatcher) PlanHeldUnits(ctx context.Context, epoch *catalog.Epoch, se
 			sizeBytes += MaxUnitBytes - unitBytes
 		}
 	}
-	plan.memory, plan.releaseLayout = admission.NewWorkingAccount(ctx), d.HoldLayout(plan.layout)
+	plan.memory, plan.releaseLayout = admission.NewAccount(ctx), d.HoldLayout(plan.layout)
 	if sizeBytes <= maxUnreservedBytes {
 		return plan, nil
 	}
