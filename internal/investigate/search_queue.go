@@ -13,13 +13,16 @@ import (
 )
 
 // Every investigation starts at once. One that turns out to be an expensive search, because it reads many services or has
-// degradation to explain, then takes a turn. So projections and healthy scopes never wait here.
+// degradation to explain, then takes a turn. So projections and healthy scopes never wait for those. They wait at the entry only
+// while the processors do not even finish the cheap requests, which would then all miss their deadline together.
 
 const (
 	// A node runs minSearchCount searches of a searchKind at any time. While the cluster is not congested, it starts up to
 	// burstSearchCount at once, replaces each that ends, and adds one per searchGrowthInterval up to maxSearchCount.
 	minSearchCount, burstSearchCount, maxSearchCount = 2, 12, 64
 	searchGrowthInterval                             = 100 * time.Millisecond
+	// maxCheapLatency is the age of half of a node's cheap requests from which, during overload, new ones wait at the entry.
+	maxCheapLatency = 2 * time.Second
 	// maxTurnWait leaves a quarter of requestTimeout for the search.
 	maxTurnWait = 30 * time.Second
 	// A search that has waited for maxTurnWait shows a lasting overload. For overloadMemory after any refusal, a queue whose
@@ -29,10 +32,19 @@ const (
 	refusalsPerRetrySecond, maxRetryAfter = 25, 10 * time.Second
 )
 
-// searchKind selects a queue. A search of many services costs as much as dozens of others, which must not wait for it.
+// searchStage is what a turn permits.
+type searchStage string
+
+const (
+	stageEntry  searchStage = "entry" // All that needs no other turn.
+	stageScoped searchStage = "scoped"
+	stageWide   searchStage = "wide" // It costs as much as dozens of stageScoped, which must not wait for it.
+)
+
+// searchKind selects a queue.
 type searchKind struct {
 	tenant string
-	isWide bool
+	stage  searchStage
 }
 
 // searchQueues has the expensive searches that a node coordinates.
@@ -44,8 +56,8 @@ type searchQueues struct {
 }
 
 type searchQueue struct {
-	runningCount     int
-	waiting          []*searchTurn // The oldest first.
+	stage            searchStage
+	running, waiting []*searchTurn // The oldest first.
 	grownAt          time.Time
 	refusedAt        time.Time
 	refusalCount     int // It halves after each maxRetryAfter.
@@ -62,19 +74,34 @@ type searchTurn struct {
 	decided     chan struct{}
 	err         error
 
-	enqueuedAt time.Time
-	granted    chan struct{}
-	queue      *searchQueue // Set while it has the turn.
+	enqueuedAt, grantedAt time.Time
+	granted               chan struct{}
+	queue                 *searchQueue // Set while it has the turn.
 }
 
-type searchTurnKey struct{}
+type (
+	searchTurnKey struct{}
+	entryTurnKey  struct{}
+)
 
-// checkRequest refuses at once during a lasting overload if a search of service waits, so that the refusal costs no pin.
-func (s *searchQueues) checkRequest(tenant, service string) error {
+// admitRequest waits for the turn of stageEntry, which lasts until release or waitForTurn. During a lasting overload, it refuses
+// at once if a search of service waits, so that the refusal costs no pin.
+func (s *searchQueues) admitRequest(ctx context.Context, tenant, service string) (_ context.Context, release func(), _ error) {
+	if err := s.checkWaitingSearches(tenant, service); err != nil {
+		return nil, nil, err
+	}
+	turn := s.newTurn(tenant, service)
+	if err := turn.wait(ctx, stageEntry); err != nil {
+		return nil, nil, err
+	}
+	return context.WithValue(ctx, entryTurnKey{}, turn), turn.release, nil
+}
+
+func (s *searchQueues) checkWaitingSearches(tenant, service string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasService := func(turn *searchTurn) bool { return turn.service == service }
-	for _, kind := range [...]searchKind{{tenant, false}, {tenant, true}} {
+	for _, kind := range [...]searchKind{{tenant, stageScoped}, {tenant, stageWide}} {
 		if queue := s.queues[kind]; queue != nil && queue.isRefusing() && slices.ContainsFunc(queue.waiting, hasService) {
 			return queue.refuseSearch(kind)
 		}
@@ -82,9 +109,13 @@ func (s *searchQueues) checkRequest(tenant, service string) error {
 	return nil
 }
 
+func (s *searchQueues) newTurn(tenant, service string) *searchTurn {
+	return &searchTurn{owner: s, tenant: tenant, service: service, decided: make(chan struct{}), granted: make(chan struct{})}
+}
+
 // startTurn returns the context under which waitForTurn queues an analysis of service, and the function that ends its turn.
 func (s *searchQueues) startTurn(ctx context.Context, tenant, service string) (_ context.Context, finish func()) {
-	turn := &searchTurn{owner: s, tenant: tenant, service: service, decided: make(chan struct{}), granted: make(chan struct{})}
+	turn := s.newTurn(tenant, service)
 	return context.WithValue(ctx, searchTurnKey{}, turn), turn.release
 }
 
@@ -95,14 +126,24 @@ func waitForTurn(ctx context.Context, isWide bool) error {
 	if !exists {
 		return nil
 	}
-	if !turn.isRequested.Swap(true) {
+	if entry, exists := ctx.Value(entryTurnKey{}).(*searchTurn); exists {
+		entry.release()
+	}
+	if isWide {
+		return turn.wait(ctx, stageWide)
+	}
+	return turn.wait(ctx, stageScoped)
+}
+
+func (t *searchTurn) wait(ctx context.Context, stage searchStage) error {
+	if !t.isRequested.Swap(true) {
 		defer admission.Suspend(ctx).Resume()
-		defer close(turn.decided)
-		turn.err = turn.acquire(ctx, searchKind{turn.tenant, isWide})
-	} else if err := admission.WaitForClose(ctx, turn.decided); err != nil {
+		defer close(t.decided)
+		t.err = t.acquire(ctx, searchKind{t.tenant, stage})
+	} else if err := admission.WaitForClose(ctx, t.decided); err != nil {
 		return err
 	}
-	return turn.err
+	return t.err
 }
 
 func (t *searchTurn) acquire(ctx context.Context, kind searchKind) error {
@@ -131,7 +172,9 @@ func (t *searchTurn) acquire(ctx context.Context, kind searchKind) error {
 		s.mutex.Lock()
 	}
 	t.queue = queue
-	addStep(ctx, "limit", time.Since(t.enqueuedAt))
+	if wait := t.grantedAt.Sub(t.enqueuedAt); kind.stage != stageEntry || wait >= searchGrowthInterval {
+		addStep(ctx, "limit", wait)
+	}
 	return nil
 }
 
@@ -140,11 +183,12 @@ func (t *searchTurn) release() {
 		t.err = context.Canceled
 		close(t.decided)
 	}
-	if <-t.decided; t.queue != nil {
-		t.owner.mutex.Lock()
-		defer t.owner.mutex.Unlock()
-		t.queue.runningCount--
-		t.owner.grantTurnsLocked(t.queue, true)
+	<-t.decided
+	t.owner.mutex.Lock()
+	defer t.owner.mutex.Unlock()
+	if queue := t.queue; queue != nil {
+		t.queue, queue.running = nil, slices.DeleteFunc(queue.running, func(other *searchTurn) bool { return other == t })
+		t.owner.grantTurnsLocked(queue, true)
 	}
 }
 
@@ -153,10 +197,10 @@ func (s *searchQueues) getQueueLocked(kind searchKind) *searchQueue {
 		s.queues = map[searchKind]*searchQueue{}
 	}
 	maps.DeleteFunc(s.queues, func(_ searchKind, queue *searchQueue) bool {
-		return queue.runningCount+len(queue.waiting) == 0 && time.Since(queue.refusedAt) > overloadMemory
+		return len(queue.running)+len(queue.waiting) == 0 && time.Since(queue.refusedAt) > overloadMemory
 	})
 	if s.queues[kind] == nil {
-		s.queues[kind] = &searchQueue{}
+		s.queues[kind] = &searchQueue{stage: kind.stage}
 	}
 	return s.queues[kind]
 }
@@ -164,20 +208,32 @@ func (s *searchQueues) getQueueLocked(kind searchKind) *searchQueue {
 // grantTurnsLocked starts waiting searches. canReplace means that one has just ended.
 func (s *searchQueues) grantTurnsLocked(queue *searchQueue, canReplace bool) {
 	for len(queue.waiting) > 0 {
+		next, count := queue.waiting[0], len(queue.running)
 		switch {
-		case queue.runningCount < minSearchCount:
-		case queue.runningCount >= maxSearchCount || s.getLoad().IsCongested():
+		case count < minSearchCount:
+		case s.isFullLocked(queue):
 			return
 		// After a wait, a burst would congest the cluster again before its load is known.
-		case canReplace, queue.runningCount < burstSearchCount && time.Since(queue.waiting[0].enqueuedAt) < searchGrowthInterval:
+		case canReplace, (count < burstSearchCount || queue.stage == stageEntry) && time.Since(next.enqueuedAt) < searchGrowthInterval:
 		case time.Since(queue.grownAt) >= searchGrowthInterval:
 			queue.grownAt = time.Now()
 		default:
 			return
 		}
-		close(queue.waiting[0].granted)
-		queue.waiting, queue.runningCount, canReplace = queue.waiting[1:], queue.runningCount+1, false
+		close(next.granted)
+		next.grantedAt, queue.waiting, queue.running, canReplace = time.Now(), queue.waiting[1:], append(queue.running, next), false
 	}
+}
+
+// isFullLocked reports whether another turn of queue, which has a running one, would only delay those.
+func (s *searchQueues) isFullLocked(queue *searchQueue) bool {
+	if queue.stage != stageEntry {
+		return len(queue.running) >= maxSearchCount || s.getLoad().IsCongested()
+	} else if time.Since(queue.running[len(queue.running)/2].grantedAt) < maxCheapLatency {
+		return false
+	}
+	load := s.getLoad()
+	return load.IsCongested() || load.IsStarved()
 }
 
 func (q *searchQueue) isRefusing() bool {
@@ -202,8 +258,8 @@ func (q *searchQueue) refuseSearch(kind searchKind) error {
 		q.refusalCount, q.refusalsHalvedAt = q.refusalCount>>(age/maxRetryAfter), time.Now()
 	}
 	q.refusalCount, q.refusedAt = q.refusalCount+1, time.Now()
-	refusal := model.AsError(model.Errorf(model.CodeRateLimited, "searches overload the cluster's processors, and this node has "+
-		"waiting_count=%d with tenant=%q and is_wide=%t", len(q.waiting), kind.tenant, kind.isWide))
+	refusal := model.AsError(model.Errorf(model.CodeRateLimited, "investigations overload the cluster's processors, and this node has "+
+		"waiting_count=%d with tenant=%q and stage=%s", len(q.waiting), kind.tenant, kind.stage))
 	refusal.RetryAfter = min(time.Duration(1+q.refusalCount/refusalsPerRetrySecond)*time.Second, maxRetryAfter)
 	return refusal
 }

@@ -63,9 +63,10 @@ func (c *simulatedCluster) startRequest(t *testing.T, kind requestKind, bucketDe
 func (c *simulatedCluster) runRequest(t *testing.T, kind requestKind, bucketDelay, cpuTime time.Duration) error {
 	const sliceDuration = 10 * time.Millisecond
 	startTime, durations := time.Now(), c.refusalDelays
-	err := c.searches.checkRequest("tenant", string(kind))
+	ctx, releaseEntry, err := c.searches.admitRequest(t.Context(), "tenant", string(kind))
 	if err == nil {
-		ctx, endTurn := c.searches.startTurn(t.Context(), "tenant", string(kind))
+		defer releaseEntry()
+		ctx, endTurn := c.searches.startTurn(ctx, "tenant", string(kind))
 		_, err = runWithDeadline(ctx, &c.deadlines, "tenant", startTime, func(ctx context.Context) (*struct{}, error) {
 			defer endTurn()
 			if kind != cheapRequest {
@@ -123,8 +124,8 @@ func TestOverloadRefusesOnlyTheExcessOfTheExpensiveKind(t *testing.T) {
 			}
 			time.Sleep(overloadMemory + time.Second)
 			cluster.startRequest(t, scopedRequest, 0, 0)
-			if cluster.requests.Wait(); len(cluster.searches.queues) != 1 {
-				t.Errorf("queues=%v, expected only that of the last search", cluster.searches.queues)
+			if cluster.requests.Wait(); len(cluster.searches.queues) > 2 {
+				t.Errorf("queues=%v, expected only those of the last search", cluster.searches.queues)
 			}
 		})
 	}
@@ -179,10 +180,25 @@ func TestBurstsFarAboveTheCapacityStillFinishSearches(t *testing.T) {
 	})
 }
 
+func TestCheapRequestsFarAboveTheCapacityStillFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, cpuTime, duration = 20 * time.Millisecond, 200 * time.Millisecond, 2 * time.Minute
+		cluster := newSimulatedCluster()
+		for range duration / interval {
+			cluster.startRequest(t, cheapRequest, 0, cpuTime)
+			time.Sleep(interval)
+		}
+		cluster.requests.Wait()
+		if count, expected := len(cluster.latencies[cheapRequest]), int(duration/cpuTime/2); count < expected {
+			t.Errorf("answer_count=%d, expected at least %d", count, expected)
+		}
+	})
+}
+
 func TestRefusedInvestigationPinsNoSnapshot(t *testing.T) {
 	service := NewService(ServiceOptions{Engine: &Engine{}}) // Without Snapshots, a pin would panic.
 	service.searches.queues = map[searchKind]*searchQueue{
-		{"tenant", true}: {refusedAt: time.Now(), waiting: []*searchTurn{{enqueuedAt: time.Now().Add(-maxTurnWait)}}},
+		{"tenant", stageWide}: {refusedAt: time.Now(), waiting: []*searchTurn{{enqueuedAt: time.Now().Add(-maxTurnWait)}}},
 	}
 	if _, err := service.Investigate(t.Context(), "tenant", Request{}); !model.HasCode(err, model.CodeRateLimited) {
 		t.Errorf("error=%v, expected a refusal", err)
@@ -201,9 +217,9 @@ func TestOnlyExpensiveSearchesTakeATurn(t *testing.T) {
 	for service, expectsTurn := range map[string]bool{"tax": false, "payments": true, "": true} {
 		waiting := []*searchTurn{{service: "other", enqueuedAt: time.Now().Add(-maxTurnWait)}}
 		searches := searchQueues{queues: map[searchKind]*searchQueue{
-			{"tenant", false}: {refusedAt: time.Now(), waiting: waiting}, {"tenant", true}: {refusedAt: time.Now(), waiting: waiting},
+			{"tenant", stageScoped}: {refusedAt: time.Now(), waiting: waiting}, {"tenant", stageWide}: {refusedAt: time.Now(), waiting: waiting},
 		}}
-		if err := searches.checkRequest("tenant", service); err != nil {
+		if err := searches.checkWaitingSearches("tenant", service); err != nil {
 			t.Fatal(err)
 		}
 		ctx, endTurn := searches.startTurn(t.Context(), "tenant", service)

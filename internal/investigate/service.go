@@ -122,9 +122,11 @@ func (s *Service) coordinateInvestigation(
 		receivedAt = time.Now()
 		endStep(ctx, "wait")
 	}
-	if err := s.searches.checkRequest(tenant, request.Service); err != nil {
+	ctx, releaseEntry, err := s.searches.admitRequest(ctx, tenant, request.Service)
+	if err != nil {
 		return nil, err
 	}
+	defer releaseEntry()
 	var ownPinID string
 	defer func() {
 		if err != nil && ownPinID != "" {
