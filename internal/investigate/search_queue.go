@@ -25,9 +25,9 @@ const (
 	maxCheapLatency = 2 * time.Second
 	// maxTurnWait leaves a quarter of requestTimeout for the search.
 	maxTurnWait = 30 * time.Second
-	// A search that has waited for maxTurnWait shows a lasting overload. For overloadMemory after any refusal, a queue whose
-	// first search has waited for maxStandingWait refuses new ones at once.
-	overloadMemory, maxStandingWait = time.Minute, 3 * time.Second
+	// A search that has waited for maxTurnWait shows a lasting overload. For overloadMemory after any refusal, a queue of
+	// minRefusingCount whose first search has waited for maxStandingWait refuses new ones at once.
+	overloadMemory, maxStandingWait, minRefusingCount = time.Minute, 3 * time.Second, 8
 	// The Retry-After of a refusal rises by 1 s for each refusalsPerRetrySecond recent ones, up to maxRetryAfter.
 	refusalsPerRetrySecond, maxRetryAfter = 25, 10 * time.Second
 )
@@ -237,7 +237,8 @@ func (s *searchQueues) isFullLocked(queue *searchQueue) bool {
 }
 
 func (q *searchQueue) isRefusing() bool {
-	return time.Since(q.refusedAt) < overloadMemory && len(q.waiting) > 0 && time.Since(q.waiting[0].enqueuedAt) > maxStandingWait
+	return time.Since(q.refusedAt) < overloadMemory && len(q.waiting) >= minRefusingCount &&
+		time.Since(q.waiting[0].enqueuedAt) > maxStandingWait
 }
 
 // hasDelayedSearch reports whether a search of any tenant waits, or has been refused within requestTimeout.

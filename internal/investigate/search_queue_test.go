@@ -195,10 +195,25 @@ func TestCheapRequestsFarAboveTheCapacityStillFinish(t *testing.T) {
 	})
 }
 
+// listOldTurns returns the waiting turns of a queue that refuses after an overload.
+func listOldTurns(service string) []*searchTurn {
+	return slices.Repeat([]*searchTurn{{service: service, enqueuedAt: time.Now().Add(-maxTurnWait)}}, minRefusingCount)
+}
+
+func TestShortQueueRefusesNothingAfterAnOverload(t *testing.T) {
+	turns := listOldTurns("")
+	for _, waiting := range [][]*searchTurn{turns, turns[1:]} {
+		queue := searchQueue{refusedAt: time.Now(), waiting: waiting}
+		if expected := len(waiting) == minRefusingCount; queue.isRefusing() != expected {
+			t.Errorf("waiting_count=%d: is_refusing=%t, expected %t", len(waiting), queue.isRefusing(), expected)
+		}
+	}
+}
+
 func TestRefusedInvestigationPinsNoSnapshot(t *testing.T) {
 	service := NewService(ServiceOptions{Engine: &Engine{}}) // Without Snapshots, a pin would panic.
 	service.searches.queues = map[searchKind]*searchQueue{
-		{"tenant", stageWide}: {refusedAt: time.Now(), waiting: []*searchTurn{{enqueuedAt: time.Now().Add(-maxTurnWait)}}},
+		{"tenant", stageWide}: {refusedAt: time.Now(), waiting: listOldTurns("")},
 	}
 	if _, err := service.Investigate(t.Context(), "tenant", Request{}); !model.HasCode(err, model.CodeRateLimited) {
 		t.Errorf("error=%v, expected a refusal", err)
@@ -215,7 +230,7 @@ func TestOnlyExpensiveSearchesTakeATurn(t *testing.T) {
 	}
 	engine := data.newEngine()
 	for service, expectsTurn := range map[string]bool{"tax": false, "payments": true, "": true} {
-		waiting := []*searchTurn{{service: "other", enqueuedAt: time.Now().Add(-maxTurnWait)}}
+		waiting := listOldTurns("other")
 		searches := searchQueues{queues: map[searchKind]*searchQueue{
 			{"tenant", stageScoped}: {refusedAt: time.Now(), waiting: waiting}, {"tenant", stageWide}: {refusedAt: time.Now(), waiting: waiting},
 		}}
