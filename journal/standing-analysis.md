@@ -27,7 +27,7 @@ Only the chosen options were built, apart from those under [What failed](#what-f
 | What answers a healthy scope? | A search, unless the request is about all of over 64 services. | The fleet's threshold is higher than that of a small scope, so the record cannot vouch for it. |
 | What if the request's windows do not show an episode? | A search of a small scope, and a note in a large one | One episode would make every fleet-wide request repeat the analysis. |
 
-A projection passes no concurrency limit and never waits for a tick. Without a record of the last 30 s, the request is a search.
+A projection passes no concurrency limit and never waits for a tick. Without a record of the last 30 s, or 2 minutes above 64 services, the request is a search.
 
 ## Measurements
 
@@ -75,9 +75,12 @@ In `first` and `cold`, the projection itself took 1.2 to 1.8 s, for the raw scan
 - **A weak episode came and went.** One bad host was at the fleet's threshold, so 40 fleet-wide answers were wrong in 7 of 18 rounds. An episode that the fleet's
   search misses is now tested in its own service, and an established one stays for six further ticks.
 - **Late senders stopped all ticks.** During a lag of 85 s, every service looked silent, each tick timed out, and the standbys tripled the work. A tick now ends where
-  most senders have delivered, and standbys wait 12 s. That has not been measured under a lag at full size.
+  most senders have delivered, and standbys wait longer. That has not been measured under a lag at full size.
 - **A pause for a busy node skipped a tick.** The record was 25 s old, and 45 answers of `first` were wrong. A due tick now starts at once, and the analyzer pauses only while
   half of the nodes are starved. That has not been measured at full size either.
+- **The loss of a zone ended the projections.** Ticks took 8 to 18 s, or failed at their timeout of 20 s, and the standbys repeated them. After 30 s without a record, all requests
+  were searches, which slowed the ticks further: up to 73% got 429 for 2 minutes. A tick now has 60 s, standbys wait 30 s, and the record of a large fleet is used for 2 minutes, with a gap.
+  Not measured at full size. A default request has no check of the newer data.
 - **Cache keys changed with every epoch.** That of a metric's evidence included a margin of 6 minutes for replicas, which always has new rows. The margin now counts only for
   a result with replicas. Row counts waited for CPU slots, and are now cached by the rollups' version.
 - **Counts were extrapolated from a slice.** With seed 580011, 62 of 66 were right, against 65 of 65. A count is now that of the slice, and states its window.
@@ -87,6 +90,6 @@ In `first` and `cold`, the projection itself took 1.2 to 1.8 s, for the raw scan
 ## Open
 
 - A fleet-wide request with its own windows still asks every owner for totals, and the first request for a baseline slice scans rows.
-- The tick's longest steps are the explanation (0.8 to 2.9 s) and the screen (0.6 to 2 s). Both start anew in each tick. A fault of most services on starved nodes can exceed its timeout of 20 s.
+- The tick's longest steps are the explanation (0.8 to 2.9 s) and the screen (0.6 to 2 s). Both start anew in each tick. A fault of most services on starved nodes exceeded the earlier timeout of 20 s.
 - Named symptoms are searches. There are no wide or tentative episodes. `Signs`, and the ended episodes of 26 hours, are the record's inputs for them.
 - The known bug `investigation_drift_in_large_fleet` is not fixed. Its test now runs a search, because the end of a tick's window hid it.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// MaxAnalysisAge is the greatest time from the analyzed epoch to that of a snapshot with a Snapshot.Analysis.
-	MaxAnalysisAge = 30 * time.Second
+	MaxAnalysisAge = 2 * time.Minute
 	// analysisLifetime is how long a tenant's last Analysis remains for an analyzer to continue from.
 	analysisLifetime = 26 * time.Hour
 )

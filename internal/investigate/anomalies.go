@@ -24,14 +24,15 @@ type Anomaly struct {
 }
 
 // ListAnomalies returns the services with degradation that is going on and beyond chance in the whole tenant, the worst
-// first. Without a record, it runs the part of a fleet-wide search that needs only the rollups.
+// first. Without a fresh record, it runs the part of a fleet-wide search that needs only the rollups.
 func (e *Engine) ListAnomalies(ctx context.Context, snapshot catalog.Snapshot) ([]Anomaly, error) {
-	if record, err := (reader{e, snapshot}).loadRecord(ctx); err != nil {
+	r := reader{e, snapshot}
+	if record, err := r.loadRecord(ctx); err != nil {
 		return nil, err
-	} else if record != nil {
+	} else if record != nil && !r.isRecordStale() {
 		return listAnomalies(record.GetScope(record.Fleet, "")), nil
 	}
-	details := &detectionStage{coverageStage: &coverageStage{screenStage: newScreenStage(reader{e, snapshot}, Request{})}}
+	details := &detectionStage{coverageStage: &coverageStage{screenStage: newScreenStage(r, Request{})}}
 	onsets := &onsetStage{details}
 	for _, step := range [...]func(context.Context) error{
 		details.screenScope, details.loadCoverage, details.boundMissingTraffic, details.examineScope, onsets.weighDailyRecurrences,

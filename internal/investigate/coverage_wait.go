@@ -39,7 +39,8 @@ func (a *coverageStage) isReadyToAnalyze(ctx context.Context) bool {
 			isInScope := p.scope.Services[entry.Service] != nil
 			return isInScope && entry.Status == coverage.StatusLagging && p.isStillDue(entry)
 		}
-		return p.isCovered(ctx) && !slices.ContainsFunc(p.record.ClipCoverage(p.windows.current), hasLagged)
+		return !p.isRecordStale() && p.isCovered(ctx) &&
+			!slices.ContainsFunc(p.record.ClipCoverage(p.windows.current), hasLagged)
 	}
 	// Data that arrives can add services to the scope, so it is screened again once the known part is covered.
 	return (a.scope == nil || a.isCovered(ctx)) && a.screenScope(ctx) == nil && a.isCovered(ctx)

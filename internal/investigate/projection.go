@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -15,7 +16,11 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-const methodProjection = "projection"
+const (
+	methodProjection = "projection"
+	// maxFreshAgeNanos is the age above which a record is stale, because ticks are slow or have stopped.
+	maxFreshAgeNanos = int64(30 * time.Second)
+)
 
 // searchReason is why the record of a snapshot does not answer a request. The values are labels of a metric.
 type searchReason string
@@ -42,13 +47,18 @@ type projection struct {
 	reportedWindows callgraph.Windows
 }
 
-// loadRecord returns nil if the snapshot has no usable record.
+func (r reader) isRecordStale() bool {
+	return r.snapshot.Analysis != nil && r.snapshot.Epoch.SealedAt-r.snapshot.Analysis.SealedAt > maxFreshAgeNanos
+}
+
+// loadRecord returns nil if the snapshot has no usable record. A stale one is usable only for a large fleet, whose
+// searches would take the CPU time that the next tick needs.
 func (r reader) loadRecord(ctx context.Context) (*analysis.Record, error) {
 	if r.LoadRecord == nil {
 		return nil, nil
 	}
 	record, isUsable, err := r.LoadRecord(ctx, r.snapshot)
-	if !isUsable {
+	if !isUsable || r.isRecordStale() && len(record.Fleet.Services) <= smallScopeSize {
 		return nil, err
 	}
 	return record, err
@@ -142,7 +152,8 @@ func (p *projection) selectEpisodes() {
 // canProjectHealth reports whether the record can stand for a search that would find no cause. That of a smaller scope
 // has a lower threshold, and is cheap. While history is being loaded, the record can lack whole services.
 func (p *projection) canProjectHealth() bool {
-	return p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil && p.isInRecordWindow() &&
+	hasWindow := p.isInRecordWindow() || p.isRecordStale() && p.windows.current.Start >= p.record.Current.Start
+	return p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil && hasWindow &&
 		!slices.ContainsFunc(p.record.Coverage, func(entry coverage.Coverage) bool { return entry.HasRecentRecording })
 }
 
@@ -303,9 +314,12 @@ func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.A
 	} else {
 		p.notes = appendDistinct(p.notes, record.SharedNotes)
 	}
-	if !p.request.Current.IsZero() && p.windows.current.End > record.Current.End {
-		tickText := report.FormatClock(record.Current.End)
-		p.notes = append(p.notes, "Faults that began after "+tickText+" were not searched.")
+	unsearched := "Faults that began after " + report.FormatClock(record.Current.End) + " were not searched."
+	endsAfterRecord := p.windows.current.End > record.Current.End
+	if p.isRecordStale() && (endsAfterRecord || p.request.Current.IsZero()) {
+		p.omissions = append(p.omissions, "The standing analysis is delayed. "+unsearched)
+	} else if endsAfterRecord && !p.request.Current.IsZero() {
+		p.notes = append(p.notes, unsearched)
 	}
 	selectSymptoms := func(symptoms []*detect.Symptom) []*detect.Symptom {
 		return slices.DeleteFunc(slices.Clone(symptoms), func(symptom *detect.Symptom) bool {

@@ -263,6 +263,29 @@ func TestAHealthyFleetIsProjectedWithItsLimits(t *testing.T) {
 	}
 }
 
+func TestAStaleRecordIsProjectedOnlyForALargeFleetAndWithAGap(t *testing.T) {
+	for _, isLarge := range []bool{false, true} {
+		fleet := testFleet{instrumentation: peerNames, window: 6 * time.Minute}
+		if fleet.generateRows(); isLarge {
+			fleet.addQuietServices()
+		}
+		f := newAnalyzedFleet(t, &fleet)
+		f.runTick(fleet.window - time.Minute)
+		r := reader{f.engine, f.getSnapshot()}
+		r.snapshot.Analysis = &catalog.Analysis{SealedAt: r.snapshot.Epoch.SealedAt - int64(time.Minute)}
+		isDelayGap := func(gap string) bool { return strings.HasPrefix(gap, "The standing analysis is delayed.") }
+		for _, request := range []Request{{}, {Current: f.getWindow(2*time.Minute, fleet.window)}} {
+			result, reason, err := r.projectRequest(t.Context(), request)
+			if err != nil || (result != nil) != isLarge || !isLarge && reason != reasonNoRecord {
+				t.Fatalf("is_large=%t, request=%+v: result=%+v, reason=%s, err=%v", isLarge, request, result, reason, err)
+			}
+			if isLarge && (result.Verdict != "inconclusive" || !slices.ContainsFunc(result.Gaps, isDelayGap)) {
+				t.Errorf("verdict=%s, gaps=%q, expected inconclusive because of the delay", result.Verdict, result.Gaps)
+			}
+		}
+	}
+}
+
 func TestALargeFleetWithoutAnEpisodeIsComparedWithTheRequestsWindows(t *testing.T) {
 	fleet := testFleet{instrumentation: peerNames, window: 6 * time.Minute}
 	fleet.applyJob = func(request *testRequest, sinceOnset time.Duration) {

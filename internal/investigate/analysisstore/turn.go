@@ -14,7 +14,7 @@ import (
 const (
 	// standbyDelay is the time from a tick to the turn of the first standby, and from there to that of the second. An earlier
 	// turn would triple the work while the whole cluster is slow, and a later one would let the last record expire.
-	standbyDelay     = 12 * time.Second
+	standbyDelay     = 30 * time.Second
 	standbyCount     = 2
 	turnPollInterval = 250 * time.Millisecond
 )

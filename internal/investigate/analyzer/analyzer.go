@@ -25,8 +25,10 @@ import (
 )
 
 const (
-	// tickTimeout ends a tick whose record would be too old for any snapshot.
-	tickTimeout = 20 * time.Second
+	// tickTimeout lets a slow tick finish, because all requests become searches once the last record has expired.
+	tickTimeout = catalog.MaxAnalysisAge / 2
+	// maxPause limits the pause between slow ticks, so that their records do not expire.
+	maxPause = 10 * time.Second
 	// The newest epoch is polled at minPollInterval from pollLead before a tick is due.
 	minPollInterval, pollLead = 50 * time.Millisecond, time.Second
 )
@@ -134,10 +136,10 @@ func (a *Analyzer) runTick(ctx context.Context, tasks *sync.WaitGroup, tenant st
 		return
 	}
 	startTime := time.Now()
-	// While ingest needs the processors of half of the nodes, the ticks take half of the time, and prefetch nothing.
+	// While ingest needs the processors of half of the nodes, a tick prefetches nothing, and a pause follows it.
 	defer func() {
 		if a.GetLoad().IsStarved() {
-			_ = admission.Sleep(ctx, time.Since(startTime)) // Run checks ctx.
+			_ = admission.Sleep(ctx, min(time.Since(startTime), maxPause)) // Run checks ctx.
 		}
 	}()
 	a.runTask(ctx, tenant, func(tickContext context.Context) error {
