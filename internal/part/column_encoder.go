@@ -32,9 +32,10 @@ type columnEncoder struct {
 	bodies      logbody.Encoder
 	references  []logbody.Reference
 
-	// compressesOnlyText is set for a block that the first merge encodes again. See journal/encode-once.md.
-	compressesOnlyText bool
-	hasDistinctSeries  bool // The dictionary of the current series column repeats no entry.
+	// compressesSelectively is set for a block that the first merge encodes again. It omits the compression of data
+	// that seldom shrinks. See journal/ingest-cpu-0.7.0.md.
+	compressesSelectively bool
+	hasDistinctSeries     bool // The dictionary of the current series column repeats no entry.
 }
 
 // startPages empties the pages, and writes the definition levels.
@@ -55,9 +56,11 @@ func (e *columnEncoder) appendChunk(data []byte, info *ColumnInfo, rowCount int)
 	}
 	storedData := e.pages
 	isBitPacked := info.layout == layoutDictionary || info.layout == layoutDelta && !info.Type.HasDictionary()
+	// The codes of these columns repeat a sequence for each origin or series, which zstd finds at little cost.
+	isPeriodic := info.Name == block.ColumnSeries || info.Name == block.ColumnLogIndex
 	if !info.layout.isPacked() {
 		for index := firstPage; index < len(e.pages); index++ {
-			if index == 1 && e.compressesOnlyText && isBitPacked {
+			if index == 1 && e.compressesSelectively && isBitPacked && !isPeriodic {
 				e.stored[index] = pack.AppendRawFrame(e.stored[index][:0], e.pages[index])
 				continue
 			}
@@ -246,7 +249,7 @@ func (e *columnEncoder) encodeBodies(
 	info *ColumnInfo, source *block.Block, column *block.Column, sources bodySources,
 ) (err error) {
 	hintCount := 1
-	e.bodies.CompressesOnlyText = e.compressesOnlyText
+	e.bodies.SkipsHexCompression = e.compressesSelectively
 	templates := source.FindColumn(block.ColumnTemplate, block.String)
 	if templates != nil && templates.Len() >= column.Len() {
 		e.internValues(templates) // Their codes are the hints.

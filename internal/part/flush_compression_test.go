@@ -25,3 +25,16 @@ func TestOnlyBlocksThatAMergeEncodesAgainHaveUncompressedCodes(t *testing.T) {
 		}
 	}
 }
+
+func TestFlushCompressesPeriodicCodes(t *testing.T) {
+	source := buildFlush(model.Logs, []blocktest.Row{{"attr.key": "a"}}, 4000, 1)
+	for row := range source.RowCount {
+		source.FindColumn(block.ColumnLogIndex, block.Int).Ints[row] = int64(1 + row%16)
+	}
+	flushed := encodeBlocks(t, source)
+	checkEqual(t, "rows", formatRowSet([]*block.Block{source}), formatRowSet(readBlocks(t, flushed)))
+	codes := openFile(t, flushed).ListBlocks()[0].FindColumns(block.ColumnLogIndex)[0].pages[1]
+	if 2*codes.storedBytes > codes.rawBytes {
+		t.Errorf("stored_bytes=%d, expected at most half of raw_bytes=%d", codes.storedBytes, codes.rawBytes)
+	}
+}

@@ -104,9 +104,6 @@ func (e *columnEncoder) encodeSampleTimes(info *ColumnInfo, column *block.Column
 // packFrames fills the data page with e.frames.
 func (e *columnEncoder) packFrames(column *block.Column, rowCount int) {
 	e.encodePacked(column, rowCount, func(data []byte) []byte {
-		if e.compressesOnlyText {
-			return wire.AppendBytes(pack.AppendUncompressed(data, e.frames.Control), e.frames.Bits)
-		}
 		return wire.AppendBytes(pack.AppendCompressed(data, e.frames.Control), e.frames.Bits)
 	})
 }

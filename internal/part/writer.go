@@ -107,8 +107,8 @@ func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes i
 		rows.Times = model.TimeRange{Start: first, End: last + 1}
 		info.Times = info.Times.Union(rows.Times)
 	}
-	w.encoder.compressesOnlyText = isFlushed(source) && !canBeCopied(info, rawBytes)
-	defer func() { w.encoder.compressesOnlyText = false }()
+	w.encoder.compressesSelectively = isFlushed(source) && !canBeCopied(info, rawBytes)
+	defer func() { w.encoder.compressesSelectively = false }()
 	w.appendLabels(&info)
 	w.seriesEnds = findSeriesEnds(source, w.seriesEnds[:0])
 	w.seriesIndexes.addBlock(source, len(w.blocks), w.seriesEnds)

@@ -43,8 +43,8 @@ const (
 // Encoder encodes log bodies. The zero value is ready, and reuses its buffers.
 type Encoder struct {
 	Tokens Tokens // Of the bodies of the last Append.
-	// CompressesOnlyText saves a fifth of the time, and takes a tenth more bytes.
-	CompressesOnlyText bool
+	// SkipsHexCompression stores streamHex as it is. Most of its bytes are random identifiers.
+	SkipsHexCompression bool
 
 	miner         miner
 	merger        merger
@@ -149,7 +149,7 @@ func (e *Encoder) appendStreams(buffer []byte) []byte {
 	totals = binary.AppendUvarint(binary.AppendUvarint(totals, uint64(e.templateCount)), uint64(e.textBytes))
 	e.streams[streamControl] = slices.Insert(e.streams[streamControl], 0, totals...)
 	for index, stream := range e.streams[:streamBits] {
-		if e.CompressesOnlyText && index != streamLiterals && index != streamText {
+		if e.SkipsHexCompression && index == streamHex {
 			buffer = pack.AppendUncompressed(buffer, stream)
 			continue
 		}
