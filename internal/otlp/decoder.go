@@ -50,11 +50,11 @@ type decoder struct {
 	remainingBytes          int // Of the limit on the decoded size.
 	reserveAtBytes          int // The value of remainingBytes below which more memory is needed.
 
-	attributes   []attribute     // Of the current record.
-	extra        []byte          // Of the current record.
-	ordinal      int64           // Of the last log row.
-	ordinalTime  int64           // Of the last log row.
-	nextOrdinals map[int64]int64 // By the times of the earlier log rows.
+	attributes   []attribute  // Of the current record.
+	extra        []byte       // Of the current record.
+	ordinal      int64        // Of the last log row.
+	ordinalTime  int64        // Of the last log row.
+	nextOrdinals ordinalIndex // By the times of the earlier log rows.
 
 	hasLogRowInScope bool // The current scope group has a valid log record.
 	scratch          []byte

@@ -107,12 +107,9 @@ func (d *decoder) selectLogTime(sentTime, observedTime int64) int64 {
 // Since that version, the first time of a scope group counts from the receive time. In a stream that is sent in order,
 // no other time can have rows in an earlier batch, and most rows still need no ordinal.
 func (d *decoder) writeOrdinal(timeNanos int64) {
-	const maxTimeCount, maxReusedTimeCount = 1 << 14, 1 << 10
+	const maxTimeCount = 1 << 14
 	if d.validCount == 1 {
-		if d.nextOrdinals == nil || len(d.nextOrdinals) > maxReusedTimeCount {
-			d.nextOrdinals = map[int64]int64{}
-		}
-		clear(d.nextOrdinals)
+		d.nextOrdinals.reset()
 	}
 	// No earlier row of this batch or of an earlier one has a greater ordinal, since each has taken over a nanosecond.
 	greatestOrdinal := max(d.options.ReceiveTime, 0) + int64(d.validCount-1)
@@ -121,9 +118,9 @@ func (d *decoder) writeOrdinal(timeNanos int64) {
 		d.ordinal++
 	case d.validCount == 1 || d.options.Version < 5:
 		d.ordinal = 0
-	case len(d.nextOrdinals) < maxTimeCount:
-		d.nextOrdinals[d.ordinalTime] = d.ordinal + 1
-		d.ordinal = d.nextOrdinals[timeNanos]
+	case d.nextOrdinals.countTimes() < maxTimeCount:
+		d.nextOrdinals.setOrdinal(d.ordinalTime, d.ordinal+1)
+		d.ordinal = d.nextOrdinals.getOrdinal(timeNanos)
 	default:
 		d.ordinal = greatestOrdinal
 	}
