@@ -15,23 +15,48 @@ func MarksPoint(column string, bits int64) bool {
 	return column == ColumnValue || column == ColumnCount || column == ColumnFlags && bits&FlagNoRecordedValue != 0
 }
 
-// PointFinder tells the points of a block of metrics from its other rows. See MarksPoint.
-type PointFinder struct{ columns []Column }
+// PointFinder tells the points of a block of metrics from its other rows. See MarksPoint. It is not safe for concurrent
+// use.
+type PointFinder struct{ cursors []valueCursor }
+
+// valueCursor finds the values of ascending rows without a search.
+type valueCursor struct {
+	column     *Column
+	valueIndex int // The result of the last findValueIndex.
+}
+
+// findValueIndex is Column.FindValueIndex.
+func (c *valueCursor) findValueIndex(row int) (valueIndex int, exists bool) {
+	rows, valueIndex := c.column.Rows, c.valueIndex
+	if valueIndex < len(rows) && int(rows[valueIndex]) < row {
+		valueIndex++
+	}
+	if valueIndex < len(rows) && int(rows[valueIndex]) >= row && (valueIndex == 0 || int(rows[valueIndex-1]) < row) {
+		exists = int(rows[valueIndex]) == row
+	} else {
+		valueIndex, exists = c.column.FindValueIndex(row)
+	}
+	c.valueIndex = valueIndex
+	return valueIndex, exists
+}
 
 // NewPointFinder takes a block with PointColumns.
 func NewPointFinder(source *Block) (finder PointFinder) {
 	for _, name := range PointColumns {
-		finder.columns = append(finder.columns, source.FindColumns(name)...)
+		columns := source.FindColumns(name)
+		for index := range columns {
+			finder.cursors = append(finder.cursors, valueCursor{column: &columns[index]})
+		}
 	}
 	return finder
 }
 
-// IsPoint reports whether row is a point.
+// IsPoint reports whether row is a point. It is fastest for ascending rows.
 func (f PointFinder) IsPoint(row int) bool {
-	for index := range f.columns {
-		column := &f.columns[index]
-		valueIndex, exists := column.FindValueIndex(row)
-		if exists && MarksPoint(column.Name, column.Ints[valueIndex]) {
+	for index := range f.cursors {
+		cursor := &f.cursors[index]
+		valueIndex, exists := cursor.findValueIndex(row)
+		if exists && MarksPoint(cursor.column.Name, cursor.column.Ints[valueIndex]) {
 			return true
 		}
 	}
