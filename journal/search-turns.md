@@ -9,7 +9,7 @@ behind searches that take seconds. This replaces [one signal of overload](invest
 ## Design
 
 A request's cost is unknown before its screen, so every request starts at once. A search takes a *turn* when it is about to screen over 64 services, has found definite
-degradation, or has a named symptom. Turns stop, apart from two, only while investigations wait for a CPU slot on half of the nodes. Heartbeats carry that count.
+degradation, or has a named symptom. Turns stop, apart from two, only while half of the nodes are behind, or have investigations that wait for a CPU slot. Heartbeats carry that count.
 
 | Option | Verdict |
 |---|---|
@@ -21,6 +21,9 @@ degradation, or has a named symptom. Turns stop, apart from two, only while inve
 
 The turn follows the pin, so a refusal can cost two commits and a screen. A request is therefore refused before its pin if a search of the same service waits in a queue that refuses.
 
+**Cheap requests first had no limit at all, which was wrong.** At ten times the capacity in the simulation, 2 of 6,000 were answered, because all shared the processor until their deadline. They now queue too, but only
+while half of a node's have run for 2 s and the cluster is congested or behind. Over 300 are then answered, of a possible 600.
+
 Forwarding to idle nodes is deleted without a new measurement: [it rarely happened](investigation-round-trips.md#the-answer), and a coordinator now does little. A degraded node still forwards. Reads still
 leave a busy replica, now by the share of busy processors in its heartbeat; the new thresholds are estimates.
 
@@ -28,6 +31,9 @@ leave a busy replica, now by the share of busy processors in its heartbeat; the 
 
 In the tests' simulation of one processor at 2.1 times its capacity, every cheap request takes under 1 s, and wide searches get the remaining capacity. A burst of 200 that needs 28 s has no refusal.
 On 24 machines at the full load, the wait for a turn had a p99 of 0 in the round that was examined, in which 32 of 200 requests took one. What this change gains apart from the standing analysis was not measured there.
+
+Without a zone and after a restart of all nodes, the record became too old, every request searched, and up to 73% were refused, while the searches delayed the ticks. That build ran two wide searches on each
+node, and ignored nodes that were behind. It now runs one, and counts those. This was not measured again.
 
 ## A late host of another service
 

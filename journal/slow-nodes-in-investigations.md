@@ -41,12 +41,20 @@ come from contiguous, incrementally replayed states. A warm round took 10 CPU-ms
 - **The hedge of coverage did nothing at first.** It reached a follower, which asked the slow leader for the history. Its unit test had blocked only the first of the two methods.
 - **A budget of a quarter of the calls seemed ample.** A burst makes all its calls before its first hedge, so the tokens that it earned overflowed a bucket of 64.
 - **One budget for all hedges** let a saturated object store get 113 requests for 48 reads. The store keeps its own.
+- **Asking every 20 ms whether to hedge** looked free. After a restart of 24 machines, calls waited for seconds, and the lookups of their standbys took 1.3% of all CPU time. The interval now grows, and the lookup is done once.
+- **A hedge after 40 ms for reads of rows** made cold standbys repeat the owners' scans. It is now 200 ms. Neither correction was measured on separate machines.
 - **The old rule omitted hedges while the coordinator had a waiter,** which it has in every burst.
+
+## On 24 machines
+
+Both runs preceded the last two rows of the table. In warm rounds with own windows, healthy scopes had a median of 0.5 s before the reads ahead, and 0.29 s with them, on other machines. Default windows took 0.59 s,
+because a tenant with under 10 minutes of data gets a second window, for which nothing was read ahead. That is corrected.
 
 ## What remains
 
 - One or two of the 40 scopes have a weak symptom, and sample spans. Only the leaders have the newest rows decoded, so those wait for the slow node, for up to 1.7 s here. In the
-  first run on 24 machines such scopes spent 1 to 2 s in `localize` and `explain`. They decide the p99 of healthy scopes.
+  first run on 24 machines such scopes spent 1 to 2 s in `localize` and `explain`. They decide the p99 of healthy scopes. On three local nodes with 300 services,
+  70 of 482 searches sampled spans, and nearly all that were read did so for an evidence below 3. Skipping those changes which diluted faults are found, and needs the accuracy suites.
 - Tasks of the query engine are still hedged after 1 s, and log ranges after 4.
 - A tenant of up to 256 services also probes raw records for outcomes.
 - In that run, a call of the evaluators took a median of 45 ms in a round, and an empty handler 4 to 13 ms.

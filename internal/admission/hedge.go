@@ -13,7 +13,7 @@ type HedgeOptions struct {
 	// IsCPUBound means that the calls compute on other nodes. Their hedges have a larger budget, but none while the cluster is
 	// congested, because they would wait for processors too.
 	IsCPUBound bool
-	// ShouldHedge is optional. While it returns false, a hedge is postponed by Delay.
+	// ShouldHedge is optional. While it returns false, a hedge is postponed by Delay, or by a quarter of the time so far.
 	ShouldHedge func() bool
 	IsFinal     func(error) bool // Optional. It selects the errors that another attempt cannot avoid.
 }
@@ -50,7 +50,7 @@ func Hedge[Result any](
 	outcomes := make(chan outcome, options.AttemptCount)
 	var hasProgress atomic.Bool
 	var delayElapsed <-chan time.Time
-	startedCount, failedCount := 0, 0
+	startedCount, failedCount, startTime := 0, 0, time.Now()
 	startAttempt := func() {
 		attempt := Attempt{Index: startedCount, hasProgress: &hasProgress}
 		startedCount++
@@ -74,7 +74,7 @@ func Hedge[Result any](
 			case (options.ShouldHedge == nil || options.ShouldHedge()) && request.tryHedge(options.IsCPUBound):
 				startAttempt()
 			default:
-				delayElapsed = time.After(options.Delay)
+				delayElapsed = time.After(max(options.Delay, time.Since(startTime)/4))
 			}
 		case finishedOutcome := <-outcomes:
 			failedCount++

@@ -72,6 +72,20 @@ func TestHedge(t *testing.T) {
 	}
 }
 
+func TestPostponedHedgeChecksLessOftenOverTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		checkCount := 0
+		options := HedgeOptions{AttemptCount: 2, Delay: 20 * time.Millisecond, ShouldHedge: func() bool {
+			checkCount++
+			return false
+		}}
+		_, err := Hedge(t.Context(), options, func(ctx context.Context, _ Attempt) (bool, error) { return true, Sleep(ctx, time.Minute) })
+		if err != nil || checkCount < 10 || checkCount > 50 {
+			t.Errorf("check_count=%d error=%v, expected 10 to 50 checks", checkCount, err)
+		}
+	})
+}
+
 func TestHedgeWaitsForShouldHedge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startedAt := time.Now()

@@ -51,7 +51,7 @@ func (o ownedRead[Task, Result]) runOnOwner(
 	ctx context.Context, r reader, service string, task Task,
 ) (decodedResult Result, err error) {
 	request := servicesTask{Services: []string{service}, Argument: wire.Marshal(task)}
-	const hedgeDelay = 2 * stragglerDelay // The standby can have to read the rows again.
+	const hedgeDelay = 10 * stragglerDelay // The standby has to read the rows again.
 	encodedMessages, err := o.getStep().dispatchTask(ctx, r, request, hedgeDelay)
 	if err == nil {
 		err = wire.Unmarshal(encodedMessages[0], &decodedResult)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/avoidance"
+	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
@@ -113,13 +114,17 @@ func (s remoteStep[Element]) dispatchTask(
 	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
 	parts := r.divideTask(task)
 	elements := make([][]Element, len(parts))
-	stragglers := admission.NewStragglerDetector(len(parts), r.stepLatencies.Get(s.method, len(task.Partitions) > 0 || len(task.Services) > smallScopeSize))
+	isWide := len(task.Partitions) > 0 || len(task.Services) > smallScopeSize
+	stragglers := admission.NewStragglerDetector(len(parts), r.stepLatencies.Get(s.method, isWide))
 	err := admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) (err error) {
 		defer stragglers.RecordFinish()
+		var hasStandbys cache.Lazy[bool]
 		options := admission.HedgeOptions{
 			AttemptCount: 2, Delay: hedgeDelay, IsCPUBound: true,
-			IsFinal:     func(err error) bool { return !isUnreachable(err) },
-			ShouldHedge: func() bool { return stragglers.IsLate() && r.hasStandbys(parts[index]) },
+			IsFinal: func(err error) bool { return !isUnreachable(err) },
+			ShouldHedge: func() bool {
+				return stragglers.IsLate() && hasStandbys.Get(func() bool { return r.hasStandbys(parts[index]) })
+			},
 		}
 		runAttempt := func(ctx context.Context, attempt admission.Attempt) ([]Element, error) {
 			if attempt.Index == 0 {

@@ -17,8 +17,9 @@ import (
 // while the processors do not even finish the cheap requests, which would then all miss their deadline together.
 
 const (
-	// A node runs minSearchCount searches of a searchKind at any time. While the cluster is not congested, it starts up to
-	// burstSearchCount at once, replaces each that ends, and adds one per searchGrowthInterval up to maxSearchCount.
+	// A node runs minSearchCount searches of a searchKind at any time, or one of stageWide, which costs as much as a tick.
+	// While the cluster is neither congested nor starved, it starts up to burstSearchCount at once,
+	// replaces each that ends, and adds one per searchGrowthInterval up to maxSearchCount.
 	minSearchCount, burstSearchCount, maxSearchCount = 2, 12, 64
 	searchGrowthInterval                             = 100 * time.Millisecond
 	// maxCheapLatency is the age of half of a node's cheap requests from which, during overload, new ones wait at the entry.
@@ -210,7 +211,7 @@ func (s *searchQueues) grantTurnsLocked(queue *searchQueue, canReplace bool) {
 	for len(queue.waiting) > 0 {
 		next, count := queue.waiting[0], len(queue.running)
 		switch {
-		case count < minSearchCount:
+		case count == 0, count < minSearchCount && queue.stage != stageWide:
 		case s.isFullLocked(queue):
 			return
 		// After a wait, a burst would congest the cluster again before its load is known.
@@ -227,10 +228,10 @@ func (s *searchQueues) grantTurnsLocked(queue *searchQueue, canReplace bool) {
 
 // isFullLocked reports whether another turn of queue, which has a running one, would only delay those.
 func (s *searchQueues) isFullLocked(queue *searchQueue) bool {
-	if queue.stage != stageEntry {
-		return len(queue.running) >= maxSearchCount || s.getLoad().IsCongested()
-	} else if time.Since(queue.running[len(queue.running)/2].grantedAt) < maxCheapLatency {
+	if queue.stage == stageEntry && time.Since(queue.running[len(queue.running)/2].grantedAt) < maxCheapLatency {
 		return false
+	} else if queue.stage != stageEntry && len(queue.running) >= maxSearchCount {
+		return true
 	}
 	load := s.getLoad()
 	return load.IsCongested() || load.IsStarved()

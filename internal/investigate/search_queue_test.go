@@ -180,6 +180,23 @@ func TestBurstsFarAboveTheCapacityStillFinishSearches(t *testing.T) {
 	})
 }
 
+func TestBusyClusterRunsOnlyTheMinimumOfSearches(t *testing.T) {
+	for _, load := range []admission.ClusterLoad{{NodeCount: 2, BacklogCount: 1}, {NodeCount: 2, BehindCount: 1}} {
+		for kind, expected := range map[requestKind]time.Duration{scopedRequest: 2 * time.Second, wideRequest: 4 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := newSimulatedCluster()
+				cluster.baseLoad = load
+				for range 4 {
+					cluster.startRequest(t, kind, time.Second, 0)
+				}
+				if cluster.requests.Wait(); slices.Max(cluster.latencies[kind]) != expected {
+					t.Errorf("load=%+v kind=%s: latencies=%v, expected up to %s", load, kind, cluster.latencies[kind], expected)
+				}
+			})
+		}
+	}
+}
+
 func TestCheapRequestsFarAboveTheCapacityStillFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval, cpuTime, duration = 20 * time.Millisecond, 200 * time.Millisecond, 2 * time.Minute
