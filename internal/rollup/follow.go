@@ -148,7 +148,14 @@ func (f *follower) waitForEpoch(ctx context.Context, scopes []scope, epoch model
 			return false
 		}
 		current, isCurrent := r.getPosition()
-		return isCurrent && current.Epoch < epoch
+		if !isCurrent || current.Epoch >= epoch {
+			return false
+		}
+		// An attempt without a new epoch would wake this waiter at once, and both would spin.
+		if current.Epoch < f.options.Catalog.State().GetNewestEpoch().Number {
+			wakeTask(f.followRequests)
+		}
+		return true
 	})
 }
 
@@ -171,7 +178,6 @@ func (f *follower) waitWhileBehind(
 		} else if f.hasAttachFailed.Load() {
 			deadline = startTime.Add(maxEpochWait)
 		}
-		wakeTask(f.followRequests)
 		waitContext, cancel := context.WithDeadline(ctx, deadline)
 		err := admission.WaitForClose(waitContext, *progress)
 		if cancel(); err != nil {
