@@ -179,3 +179,18 @@ func TestKnownBugMissedAlertEndsWhileItIsInhibited(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "inhibition_outlasts_missed_alert", violation)
 }
+
+// A sender that delivers every 30 s makes the wait for coverage vary by that much, without any stall.
+func TestKnownBugShorterWaitOfAResolutionPagesAgain(t *testing.T) {
+	delivery, _, alertmanager := newTestDelivery()
+	now, episode := time.Now(), newEpisode("a", 1000, 0)
+	delivery.getTime = func() time.Time { return now }
+	delivery.Send(t.Context(), []Notification{episode}, episode.StartsAt)
+	now, episode.EndsAt = now.Add(110*time.Second), episode.StartsAt.Add(2*time.Minute)
+	delivery.Send(t.Context(), []Notification{episode}, episode.EndsAt)
+	var violation error
+	if strings.Contains(alertmanager.calls[1], "a!") {
+		violation = fmt.Errorf("calls=%v have a further alert after 110 of 120 s", alertmanager.calls)
+	}
+	knownbugtest.ExpectFailure(t, "short_episode_pages_twice", violation)
+}
