@@ -194,7 +194,8 @@ func (c *mixedCluster) checkPinnedRead(pinnedRead read, issuer string) {
 	}
 }
 
-// startMixedCluster returns a cluster of the previous release that has records and a snapshot.
+// startMixedCluster returns a cluster of the previous release that has records and a snapshot. Its shards have five
+// voters, which header-only entries and logged flushes need.
 func startMixedCluster(t *testing.T) *mixedCluster {
 	processes, store := devclustertest.Start(t, devcluster.Options{NodeCount: 5, Executable: buildRelease(t, previousCommit)},
 		rollingConfiguration)
