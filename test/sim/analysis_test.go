@@ -16,12 +16,18 @@ import (
 
 // startIncidentLoad sends a fleet that is large enough for a standing analysis, with a bad release from onset on.
 func startIncidentLoad(t *testing.T, cluster *simtest.Cluster, onset time.Time) (_ *loadgen.Incident, stop func()) {
+	return startScenarioLoad(t, cluster, loadgen.ScenarioFullRelease, onset, loadgen.Lag{})
+}
+
+func startScenarioLoad(
+	t *testing.T, cluster *simtest.Cluster, scenario loadgen.Scenario, onset time.Time, lag loadgen.Lag,
+) (_ *loadgen.Incident, stop func()) {
 	fleet, err := loadgen.NewFleet(loadgen.Config{
 		Seed: 1, ServiceCount: 20, HostCount: 60, SeriesPerHost: 20, SpansPerSecond: 400, LogsPerSecond: 40,
 	})
 	requireSuccess(t, err)
 	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{
-		Scenario: loadgen.ScenarioFullRelease, Seed: 1, Onset: model.Time(onset.UnixNano()),
+		Scenario: scenario, Seed: 1, Onset: model.Time(onset.UnixNano()),
 	})
 	requireSuccess(t, err)
 	runner, err := loadgen.NewRunner(fleet, loadgen.RunOptions{
@@ -31,7 +37,7 @@ func startIncidentLoad(t *testing.T, cluster *simtest.Cluster, onset time.Time) 
 				Start: onset.Add(-3 * time.Minute).UnixNano(),
 				End:   onset.Add(time.Hour).UnixNano(),
 			},
-			Incidents: []*loadgen.Incident{incident},
+			Incidents: []*loadgen.Incident{incident}, Lag: lag,
 		},
 	})
 	requireSuccess(t, err)
@@ -85,9 +91,7 @@ func TestProjectionsKeepTheirBytesAndEpisodesWhileEveryNodeIsKilled(t *testing.T
 				if !bytes.Equal(body, bodies[index]) {
 					t.Errorf("node=%s: result=%s, expected %s", member.Name, body, bodies[index])
 				}
-				for _, evidence := range result.Causes[0].Evidence {
-					requireSuccess(t, cluster.Client.VerifyEvidence(t.Context(), evidence))
-				}
+				verifyEvidence(t, cluster.Client, result)
 			}
 		}
 		// One of the nodes is the analyzer. The last repeats are 3 minutes after the pin, when only the pin keeps its

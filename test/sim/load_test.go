@@ -46,7 +46,7 @@ func startLoad(t *testing.T, cluster *simtest.Cluster, options workload.Options)
 func (l *checkedLoad) runFault(description string, inject func()) {
 	l.t.Helper()
 	start := l.recorder.GetElapsed()
-	l.t.Logf("%s: %s", time.Now().UTC().Format("15:04:05.000"), description)
+	l.t.Logf("%s: %s", formatClock(), description)
 	inject()
 	l.cluster.WaitUntilHealthy()
 	l.recorder.Record(history.Event{Start: start, Fault: &history.Fault{Description: description}})
@@ -66,6 +66,9 @@ func (l *checkedLoad) checkHistory() history.Report {
 	}
 	return report
 }
+
+// formatClock returns the virtual time of day, as the nodes log it.
+func formatClock() string { return time.Now().UTC().Format("15:04:05.000") }
 
 func requireSuccess(t *testing.T, err error) {
 	t.Helper()

@@ -16,8 +16,8 @@ import (
 const seedsPerCycle = 3
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", seedsPerCycle, "number of seeds of TestRandomFaults")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of the randomized tests")
+	seedCount = flag.Uint64("seeds", seedsPerCycle, "number of seeds of the randomized tests")
 )
 
 // fastTiersConfig makes every row pass through a flush, a merge and all three tiers within a minute.
@@ -160,19 +160,33 @@ func TestRandomFaultsInZones(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, options simtest.Options) {
+	runSeeds(t, func(t *testing.T, seed uint64) { runSeed(t, options, seed) })
+}
+
+// runSeeds runs one simulation for each seed of the flags.
+func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			simtest.Run(t, func(t *testing.T) { runSeed(t, options, seed) })
+			simtest.Run(t, func(t *testing.T) { run(t, seed) })
 		})
 	}
 }
 
 func runSeed(t *testing.T, options simtest.Options, seed uint64) {
 	options.ShardCount, options.Seed = 4, seed
-	cluster, random := simtest.Start(t, options), rand.New(rand.NewPCG(seed, 0))
+	cluster := simtest.Start(t, options)
 	cluster.WaitUntilHealthy()
 	load := startLoad(t, cluster, workload.Options{Seed: seed, SourceCount: 5, BatchInterval: 500 * time.Millisecond})
+	injectRandomFaults(t, cluster, seed, load.runFault)
+	if report := load.checkHistory(); report.RepeatedReadCount == 0 || report.RepeatCount == 0 {
+		t.Errorf("the load has repeated no read or no batch: %s", report)
+	}
+}
+
+// injectRandomFaults passes the description and the injection of each fault of seed to runFault.
+func injectRandomFaults(t *testing.T, cluster *simtest.Cluster, seed uint64, runFault func(string, func())) {
+	random := rand.New(rand.NewPCG(seed, 0))
 	time.Sleep(8 * time.Second) // The first fault finds flushed and merged parts.
 	for position, index := range rand.New(rand.NewPCG(seed/seedsPerCycle, 1)).Perm(len(faults)) {
 		if uint64(position)%seedsPerCycle != seed%seedsPerCycle {
@@ -180,11 +194,8 @@ func runSeed(t *testing.T, options simtest.Options, seed uint64) {
 		}
 		nodes := slices.Clone(cluster.Nodes)
 		random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-		load.runFault(faults[index].name+" "+nodes[0].Name, func() {
+		runFault(faults[index].name+" "+nodes[0].Name, func() {
 			faults[index].inject(injector{cluster, t, random, nodes})
 		})
-	}
-	if report := load.checkHistory(); report.RepeatedReadCount == 0 || report.RepeatCount == 0 {
-		t.Errorf("the load has repeated no read or no batch: %s", report)
 	}
 }
