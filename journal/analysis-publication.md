@@ -38,7 +38,7 @@ snapshot no longer has. The other rule, no record during an erasure, would make 
 
 The catalog accepts only a later tick, so two analyzers only waste time. A recent epoch is readable for 2 minutes without a pin, which saves two commits
 a tick. The last publisher keeps the role, so that a slow first choice is not overtaken in every tick. Standbys first waited 4 and 8 s. A tick took 4 to 5 s at full size,
-so they repeated it just when the cluster was slow; they now wait 30 and 60 s, or until the analyzer is down.
+so they repeated it just when the cluster was slow; they now wait 1 and 2 minutes, or until the analyzer is down.
 
 ## Measurements
 

@@ -79,7 +79,8 @@ In `first` and `cold`, the projection itself took 1.2 to 1.8 s, for the raw scan
 - **A pause for a busy node skipped a tick.** The record was 25 s old, and 45 answers of `first` were wrong. A due tick now starts at once, and the analyzer pauses only while
   half of the nodes are starved. That has not been measured at full size either.
 - **The loss of a zone ended the projections.** Ticks took 8 to 18 s, or failed at their timeout of 20 s, and the standbys repeated them. After 30 s without a record, all requests
-  were searches, which slowed the ticks further: up to 73% got 429 for 2 minutes. A tick now has 60 s, standbys wait 30 s, and the record of a large fleet is used for 2 minutes, with a gap.
+  were searches, which slowed the ticks further: up to 73% got 429 for 2 minutes. After a restart of all nodes, no tick finished in the 3 minutes observed. A tick now has 60 s, a standby
+  waits as long, the record of a large fleet is used for 2 minutes with a gap, and wide searches yield to an overdue tick.
   Not measured at full size. A default request has no check of the newer data.
 - **Cache keys changed with every epoch.** That of a metric's evidence included a margin of 6 minutes for replicas, which always has new rows. The margin now counts only for
   a result with replicas. Row counts waited for CPU slots, and are now cached by the rollups' version.

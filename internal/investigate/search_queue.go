@@ -50,14 +50,15 @@ type searchKind struct {
 
 // searchQueues has the expensive searches that a node coordinates.
 type searchQueues struct {
-	getLoad func() admission.ClusterLoad
+	getLoad           func() admission.ClusterLoad
+	isAnalysisOverdue func(tenant string) bool // Can be nil.
 
 	mutex  sync.Mutex
 	queues map[searchKind]*searchQueue // Those with a search, or a refusal within overloadMemory.
 }
 
 type searchQueue struct {
-	stage            searchStage
+	searchKind
 	running, waiting []*searchTurn // The oldest first.
 	grownAt          time.Time
 	refusedAt        time.Time
@@ -201,7 +202,7 @@ func (s *searchQueues) getQueueLocked(kind searchKind) *searchQueue {
 		return len(queue.running)+len(queue.waiting) == 0 && time.Since(queue.refusedAt) > overloadMemory
 	})
 	if s.queues[kind] == nil {
-		s.queues[kind] = &searchQueue{stage: kind.stage}
+		s.queues[kind] = &searchQueue{searchKind: kind}
 	}
 	return s.queues[kind]
 }
@@ -211,6 +212,8 @@ func (s *searchQueues) grantTurnsLocked(queue *searchQueue, canReplace bool) {
 	for len(queue.waiting) > 0 {
 		next, count := queue.waiting[0], len(queue.running)
 		switch {
+		case s.yieldsToAnalysis(queue):
+			return
 		case count == 0, count < minSearchCount && queue.stage != stageWide:
 		case s.isFullLocked(queue):
 			return
@@ -224,6 +227,13 @@ func (s *searchQueues) grantTurnsLocked(queue *searchQueue, canReplace bool) {
 		close(next.granted)
 		next.grantedAt, queue.waiting, queue.running, canReplace = time.Now(), queue.waiting[1:], append(queue.running, next), false
 	}
+}
+
+// yieldsToAnalysis reports whether queue starts no search because the standing analysis is overdue. A stageWide search
+// costs as much as the tick, whose record would replace it.
+func (s *searchQueues) yieldsToAnalysis(queue *searchQueue) bool {
+	return queue.stage == stageWide && s.isAnalysisOverdue != nil && s.isAnalysisOverdue(queue.tenant) &&
+		(len(queue.running) > 0 || s.getLoad().IsCongested())
 }
 
 // isFullLocked reports whether another turn of queue, which has a running one, would only delay those.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -278,4 +279,32 @@ func TestRetryAfterFollowsTheRateOfRefusals(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSearchesYieldToAnOverdueAnalysis(t *testing.T) {
+	for _, testCase := range []struct {
+		stage                       searchStage
+		backlogCount, expectedCount int
+	}{{stageWide, 1, 0}, {stageWide, 0, 1}, {stageScoped, 1, 2}, {stageScoped, 0, 4}, {stageEntry, 1, 4}} {
+		synctest.Test(t, func(t *testing.T) {
+			searches := searchQueues{
+				getLoad: func() admission.ClusterLoad {
+					return admission.ClusterLoad{NodeCount: 1, BacklogCount: testCase.backlogCount}
+				},
+				isAnalysisOverdue: func(string) bool { return true },
+			}
+			var grantedCount atomic.Int64
+			var requests sync.WaitGroup
+			for range 4 {
+				requests.Go(func() {
+					if searches.newTurn("tenant", "").wait(t.Context(), testCase.stage) == nil {
+						grantedCount.Add(1)
+					}
+				})
+			}
+			if requests.Wait(); grantedCount.Load() != int64(testCase.expectedCount) {
+				t.Errorf("case=%+v has granted_count=%d", testCase, grantedCount.Load())
+			}
+		})
+	}
 }

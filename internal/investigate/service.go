@@ -42,6 +42,8 @@ type ServiceOptions struct {
 	ChooseCoordinator func() model.Peer
 	// GetLoad is admission.Controller.GetClusterLoad. Default: that of an idle cluster.
 	GetLoad func() admission.ClusterLoad
+	// IsAnalysisOverdue is analysisstore.Store.IsOverdue. Optional.
+	IsAnalysisOverdue func(tenant string) bool
 	// Write is ingest.Service.Write.
 	Write      func(ctx context.Context, request ingest.Request) (ingest.Result, error)
 	Registerer prometheus.Registerer // Optional.
@@ -86,7 +88,7 @@ func NewService(options ServiceOptions) *Service {
 			QueueLimits: admission.QueueLimits{Resource: "investigations", Timeout: time.Millisecond},
 			Capacity:    maxRunningCount, GetTenantLimit: getTenantLimit,
 		}),
-		searches: searchQueues{getLoad: options.GetLoad},
+		searches: searchQueues{getLoad: options.GetLoad, isAnalysisOverdue: options.IsAnalysisOverdue},
 		durations: promauto.With(options.Registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "epochstore_investigation_duration_seconds",
 			Help:    "Time from the snapshot to the stored result, by verdict.",

@@ -59,6 +59,8 @@ type Store[Record any] struct {
 	state   *catalog.State
 	files   *fileSet
 	records *cache.Cache[catalog.AnalysisID, cachedRecord[Record]]
+
+	standbyDelay time.Duration
 }
 
 type cachedRecord[Record any] struct {
@@ -72,7 +74,7 @@ func New[Record any](options Options[Record]) *Store[Record] {
 	state := options.Catalog.State()
 	store := &Store[Record]{
 		options: options, state: state, files: &fileSet{directory: options.Directory, state: state},
-		records: cache.New[catalog.AnalysisID, cachedRecord[Record]](options.CacheBytes),
+		records: cache.New[catalog.AnalysisID, cachedRecord[Record]](options.CacheBytes), standbyDelay: defaultStandbyDelay,
 	}
 	rpc.Register(options.Transport, methodStore, store.handleStore)
 	rpc.Register(options.Transport, methodPrefetch, store.handlePrefetch)

@@ -280,7 +280,7 @@ func TestAnalyzerRoleMovesToAStandbyAndStays(t *testing.T) {
 	}
 	expectTurns(1, ranking[0])
 	standby := c.stores[ranking[1]-1]
-	if !standby.WaitForTurn(t.Context(), testTenant, 1) {
+	if standby.standbyDelay = turnPollInterval; !standby.WaitForTurn(t.Context(), testTenant, 1) {
 		t.Fatal("the standby has no turn for an overdue tick")
 	}
 	c.publish(standby, 1, "record")
@@ -288,4 +288,8 @@ func TestAnalyzerRoleMovesToAStandbyAndStays(t *testing.T) {
 	expectTurns(2, ranking[1])
 	c.seal(0, catalog.NodeStatus{ID: ranking[1]})
 	expectTurns(2, ranking[0])
+	wasOverdue := standby.IsOverdue(testTenant)
+	if c.seal(time.Minute); wasOverdue || !standby.IsOverdue(testTenant) {
+		t.Errorf("was_overdue=%t, expected the analysis to be overdue only after a minute", wasOverdue)
+	}
 }

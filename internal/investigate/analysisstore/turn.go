@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// standbyDelay is the time from a tick to the turn of the first standby, and from there to that of the second. An earlier
-	// turn would triple the work while the whole cluster is slow, and a later one would let the last record expire.
-	standbyDelay     = 30 * time.Second
-	standbyCount     = 2
-	turnPollInterval = 250 * time.Millisecond
+	// defaultStandbyDelay is the time from a tick to the turn of the first standby, and from there to that of the
+	// second. It is the timeout of a tick: an earlier turn would multiply the work while the whole cluster is slow.
+	defaultStandbyDelay = catalog.MaxAnalysisAge / 2
+	standbyCount        = 2
+	turnPollInterval    = 250 * time.Millisecond
 )
 
 // WaitForTurn reports whether this node should analyze a tick of tenant. Every node calls it at the tick. It returns
@@ -27,7 +27,7 @@ func (s *Store[Record]) WaitForTurn(ctx context.Context, tenant string, tick int
 		if rank < 0 || rank > standbyCount || s.state.HasAnalysisTick(tenant, tick) {
 			return false
 		}
-		if time.Since(start) >= time.Duration(rank)*standbyDelay {
+		if time.Since(start) >= time.Duration(rank)*s.standbyDelay {
 			return true
 		}
 		if admission.Sleep(ctx, turnPollInterval) != nil {
@@ -35,6 +35,18 @@ func (s *Store[Record]) WaitForTurn(ctx context.Context, tenant string, tick int
 		}
 	}
 	return false
+}
+
+// IsOverdue reports whether the ticks of tenant have been slow or have stopped, for less than an hour.
+func (s *Store[Record]) IsOverdue(tenant string) bool {
+	const minAge, maxAge = 30 * time.Second, time.Hour
+	analyses, epoch := s.state.ListAnalyses()[tenant], s.state.GetNewestEpoch()
+	if len(analyses) == 0 || epoch == nil {
+		return false
+	}
+	last := analyses[len(analyses)-1]
+	age := max(epoch.LeaseTime-last.LeaseTime, time.Duration(epoch.SealedAt-last.SealedAt))
+	return age > minAge && age < maxAge
 }
 
 // rankAnalyzers returns the nodes that are up: the analyzer of tenant, then its standbys. The last publisher stays the
