@@ -123,7 +123,7 @@ func verifyBackfillAndRestore(t *testing.T, url string) *client.Client {
 		t.Errorf("a second restore returned %v, expected status 409 or 404", refusal)
 	}
 
-	sendBackfill(t, connection, start) // This replay has new sessions, so the restored rows decide.
+	sendBackfill(t, connection, start) // Each batch of this replay is a duplicate.
 	requireSuccess(t, connection.Compact(t.Context()))
 	verifyColdRecords(t, connection, start, recordCounts, 1)
 
@@ -176,7 +176,7 @@ func sendBackfill(
 	requireSuccess(t, err)
 	var mutex sync.Mutex
 	var streams sync.Map
-	session := client.NewSession()
+	session := fmt.Sprint(start.UnixNano()) // A repeated call is an exact retry.
 	times := model.TimeRange{Start: start.UnixNano(), End: start.Add(30 * time.Second).UnixNano()}
 	_, err = fleet.Generate(t.Context(), loadgen.GenerateOptions{Times: times, CloseStreams: true},
 		func(batch *loadgen.Batch) error {
