@@ -42,18 +42,20 @@ func (p *agePriority) admitBatch(tenant string, batch batchAge, current pressure
 	defer p.mutex.Unlock()
 	lag := p.tenants[tenant].lag
 	priority := batch.getPriority(lag)
+	isLive := batch.isKnown && !batch.isBackfill
 	if current.level <= 0 || current.level < priority {
-		if batch.isKnown && !batch.isBackfill {
+		if isLive {
 			p.addLagLocked(tenant, batch.lag)
 		}
 		return nil
 	}
 	refusal := model.AsError(current.newRefusal())
-	if batch.isKnown && !batch.isBackfill {
+	if isLive {
 		// lag includes the delays of earlier retries, so a wait for all of the difference would leave the leader idle at
-		// times. A batch that is older than is typical gets less jitter.
-		jitter := baseRetryJitter + time.Duration(float64(min(lag, maxLagJitter))*min(2-2*priority, 1))
-		refusal.RetryAfter = min(max((lag-batch.age)/2, minRetryAfter), ageSpread) + rand.N(jitter)
+		// times. A batch that is older than is typical gets less jitter. batch.age bounds both terms as in an exponential
+		// backoff, because other senders can be late for their own reasons, and the pressure can be brief.
+		jitter := baseRetryJitter + time.Duration(float64(min(lag, batch.age, maxLagJitter))*min(2-2*priority, 1))
+		refusal.RetryAfter = max(min((lag-batch.age)/2, batch.age/2, ageSpread), minRetryAfter) + rand.N(jitter)
 		refusal.HasJitter = true
 	}
 	return refusal

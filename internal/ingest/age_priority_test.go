@@ -57,50 +57,90 @@ func TestBackfillIsRefusedAtAnyPressure(t *testing.T) {
 	}
 }
 
-// simulatedSender sends one batch for each 5 s, in sequence.
-type simulatedSender struct{ watermark, nextAttempt time.Duration }
+const simulatedSenderCount, simulatedInterval, simulatedDuration = 2000, 5 * time.Second, 4 * time.Minute
 
-// The leader commits capacityRatio of the load from a queue. The senders round Retry-After up to seconds, as HTTP does.
-func TestDeficitDelaysAllSendersEqually(t *testing.T) {
-	const senderCount, interval, tick, duration = 2000, 5 * time.Second, 10 * time.Millisecond, 4 * time.Minute
-	for _, capacityRatio := range []float64{0.93, 0.6} {
-		var priority agePriority
-		var queueDelay, idleTime time.Duration
-		var attemptCount, admittedCount int
-		random, senders := rand.New(rand.NewPCG(1, 1)), make([]simulatedSender, senderCount)
-		for index := range senders {
-			senders[index].watermark = time.Duration(random.Int64N(int64(interval)))
-			senders[index].nextAttempt = senders[index].watermark
+// simulatedSender sends one batch for each simulatedInterval, in sequence, and ownDelay after its watermark at the earliest.
+type simulatedSender struct{ watermark, nextAttempt, ownDelay, maxAdmissionDelay time.Duration }
+
+// simulatedLeader commits capacityRatio of the load from a queue.
+type simulatedLeader struct {
+	capacityRatio float64
+	stallDuration time.Duration // Added to the queue's delay every 10 s.
+
+	idleTime                    time.Duration
+	attemptCount, admittedCount int
+}
+
+// runSenders returns the senders after simulatedDuration. The first lateCount have an ownDelay of 35 s. They round
+// Retry-After up to seconds, as HTTP does.
+func (l *simulatedLeader) runSenders(lateCount int) []simulatedSender {
+	const tick = 10 * time.Millisecond
+	var priority agePriority
+	var queueDelay time.Duration
+	random, senders := rand.New(rand.NewPCG(1, 1)), make([]simulatedSender, simulatedSenderCount)
+	for index := range senders {
+		sender := &senders[index]
+		if index < lateCount {
+			sender.ownDelay = 35 * time.Second
 		}
-		for now := time.Duration(0); now < duration; now += tick {
-			idleTime, queueDelay = idleTime+max(tick-queueDelay, 0), max(queueDelay-tick, 0)
-			firstIndex := random.IntN(senderCount) // Within a tick, the earlier attempts meet a shorter queue.
-			for offset := range senders {
-				sender := &senders[(firstIndex+offset)%senderCount]
-				if sender.nextAttempt > now {
-					continue
-				}
-				attemptCount++
-				batch := batchAge{isKnown: true, age: now - sender.watermark, lag: now - sender.watermark}
-				if err := priority.admitBatch("tenant", batch, measureQueuePressure("tenant", queueDelay)); err != nil {
-					sender.nextAttempt = now + (model.AsError(err).RetryAfter + time.Second).Truncate(time.Second)
-					continue
-				}
-				admittedCount++
-				queueDelay += time.Duration(float64(interval) / senderCount / capacityRatio)
-				sender.watermark += interval
-				sender.nextAttempt = max(sender.watermark, now+queueDelay)
+		sender.nextAttempt = time.Duration(random.Int64N(int64(simulatedInterval)))
+		sender.watermark = sender.nextAttempt - sender.ownDelay
+	}
+	for now := time.Duration(0); now < simulatedDuration; now += tick {
+		l.idleTime, queueDelay = l.idleTime+max(tick-queueDelay, 0), max(queueDelay-tick, 0)
+		if now%(10*time.Second) == 0 {
+			queueDelay += l.stallDuration
+		}
+		firstIndex := random.IntN(len(senders)) // Within a tick, the earlier attempts meet a shorter queue.
+		for offset := range senders {
+			sender := &senders[(firstIndex+offset)%len(senders)]
+			if sender.nextAttempt > now {
+				continue
 			}
+			l.attemptCount++
+			batch := batchAge{isKnown: true, age: now - sender.watermark, lag: now - sender.watermark}
+			if err := priority.admitBatch("tenant", batch, measureQueuePressure("tenant", queueDelay)); err != nil {
+				sender.nextAttempt = now + (model.AsError(err).RetryAfter + time.Second).Truncate(time.Second)
+				continue
+			}
+			l.admittedCount++
+			queueDelay += time.Duration(float64(simulatedInterval) / simulatedSenderCount / l.capacityRatio)
+			sender.maxAdmissionDelay = max(sender.maxAdmissionDelay, batch.age-sender.ownDelay)
+			sender.watermark += simulatedInterval
+			sender.nextAttempt = max(sender.watermark+sender.ownDelay, now+queueDelay)
 		}
+	}
+	return senders
+}
+
+func TestDeficitDelaysAllSendersEqually(t *testing.T) {
+	for _, capacityRatio := range []float64{0.93, 0.6} {
+		leader := simulatedLeader{capacityRatio: capacityRatio}
 		var maxLag, meanLag time.Duration
-		for _, sender := range senders {
-			maxLag, meanLag = max(maxLag, duration-sender.watermark), meanLag+(duration-sender.watermark)/senderCount
+		for _, sender := range leader.runSenders(0) {
+			lag := simulatedDuration - sender.watermark
+			maxLag, meanLag = max(maxLag, lag), meanLag+lag/simulatedSenderCount
 		}
-		attemptsPerBatch := float64(attemptCount) / float64(admittedCount)
+		attemptsPerBatch := float64(leader.attemptCount) / float64(leader.admittedCount)
 		t.Logf("capacity_ratio=%v: max_lag=%s mean_lag=%s idle_time=%s attempts_per_batch=%.2f",
-			capacityRatio, maxLag, meanLag, idleTime, attemptsPerBatch)
-		if maxLag > meanLag+ageSpread+interval || idleTime > duration/100 || attemptsPerBatch > 2.5 {
+			capacityRatio, maxLag, meanLag, leader.idleTime, attemptsPerBatch)
+		if maxLag > meanLag+ageSpread+simulatedInterval || leader.idleTime > simulatedDuration/100 || attemptsPerBatch > 2.5 {
 			t.Errorf("capacity_ratio=%v: expected equal lags, no idle time and few attempts", capacityRatio)
+		}
+	}
+}
+
+// The leader has spare capacity, and only its stalls cause pressure.
+func TestLateSendersDoNotDelayPunctualOnes(t *testing.T) {
+	for _, lateCount := range []int{simulatedSenderCount / 7, simulatedSenderCount * 2 / 3} {
+		leader := simulatedLeader{capacityRatio: 1.5, stallDuration: 700 * time.Millisecond}
+		var maxDelay time.Duration
+		for _, sender := range leader.runSenders(lateCount)[lateCount:] {
+			maxDelay = max(maxDelay, sender.maxAdmissionDelay)
+		}
+		t.Logf("late_count=%d: max_delay=%s refusal_count=%d", lateCount, maxDelay, leader.attemptCount-leader.admittedCount)
+		if maxDelay > ageSpread {
+			t.Errorf("late_count=%d: a punctual sender had max_delay=%s, expected at most %s", lateCount, maxDelay, ageSpread)
 		}
 	}
 }
