@@ -19,6 +19,9 @@ import (
 // maxLinkReportAge keeps a node that has just stopped, and is not yet down, from counting as the end of a cut link.
 const maxLinkReportAge = 1500 * time.Millisecond
 
+// linkReportDelay is the time in which the other nodes poll a node that has returned, and stop reporting it as unreachable.
+const linkReportDelay = maxPollAge + 2*linkCheckInterval
+
 // minCatalogTerm limits the handovers of a catalog's leader that is behind. Each one delays a seal.
 const minCatalogTerm = 30 * time.Second
 
@@ -48,16 +51,28 @@ func (l *leader) updateDegradations(ctx context.Context) {
 }
 
 func (l *leader) listMembers() (members []*outlier.Member) {
-	isSilent := func(id model.NodeID) bool { return time.Since(l.getHeartbeat(id).receivedAt) > maxLinkReportAge }
 	for _, node := range l.replica.state.ListNodes() {
 		if last := l.getHeartbeat(node.ID); node.Up {
+			unreachable := slices.DeleteFunc(slices.Clone(last.unreachable), func(id model.NodeID) bool {
+				return !l.isLinkCut(node, id)
+			})
 			members = append(members, &outlier.Member{
-				Node: node, Report: last.latencies, Unreachable: slices.DeleteFunc(slices.Clone(last.unreachable), isSilent),
-				LeadsCatalog: node.ID == l.replica.client.Self().ID,
+				Node: node, Report: last.latencies, Unreachable: unreachable, LeadsCatalog: node.ID == l.replica.client.Self().ID,
 			})
 		}
 	}
 	return members
+}
+
+// isLinkCut reports whether the link explains why source cannot reach targetID, and not a stop or a recent start of that
+// node. An existing degradation needs no linkReportDelay, so that a new leader of the catalog continues it.
+func (l *leader) isLinkCut(source *catalog.Node, targetID model.NodeID) bool {
+	target, last := l.replica.state.GetNode(targetID), l.getHeartbeat(targetID)
+	if target == nil || time.Since(last.receivedAt) > maxLinkReportAge {
+		return false
+	}
+	return source.IsDegraded() || target.IsDegraded() ||
+		!last.resumedAt.IsZero() && time.Since(last.resumedAt) >= linkReportDelay
 }
 
 // yieldIfSlow hands the catalog over if this node is degraded, or has been behind for minBehindTime while another voter has

@@ -79,6 +79,28 @@ func TestReleaseSkipsADegradedNodeWhichStillRefusesTheSnapshot(t *testing.T) {
 	}
 }
 
+// The reports of the other nodes are from before its start.
+func TestNodeThatHasJustStartedIsNoEndOfACutLink(t *testing.T) {
+	t.Parallel()
+	nodes, _ := startCatalogWithSlowNode(t)
+	source := waitForGroupLeader(t, nodes, CatalogGroup).replica.Load()
+	subject, startedID := newLeader(source, nil), nodes[2].Self().ID
+	isDegraded := func() bool {
+		subject.receiveHeartbeat(heartbeat{Node: startedID, WallTime: time.Now().UnixNano()})
+		for _, node := range nodes[:2] {
+			subject.receiveHeartbeat(heartbeat{
+				Node: node.Self().ID, WallTime: time.Now().UnixNano(), Unreachable: []model.NodeID{startedID},
+			})
+		}
+		return outlier.ListChanges(subject.listMembers(), time.Hour)[startedID].Reason != ""
+	}
+	waitUntil(t, "all nodes are up", func() bool { return len(subject.listMembers()) == len(nodes) })
+	if isDegraded() {
+		t.Fatal("the node is degraded at its first heartbeat")
+	}
+	waitUntil(t, "the degradation, because the reports continue", isDegraded)
+}
+
 // selectNodeRoles moves the catalog's leadership away from the shard's leader, and returns the three nodes by role.
 func selectNodeRoles(t *testing.T, nodes []*testNode) (shardLeader, catalogLeader, follower *testNode) {
 	waitUntil(t, "the placement of the shard", func() bool { return nodes[0].State().GetShardCount() > 0 })

@@ -60,6 +60,8 @@ type leader struct {
 type receivedHeartbeat struct {
 	receivedAt time.Time
 	wallTime   int64 // Zero before the first heartbeat.
+	// resumedAt is the arrival of the first heartbeat, or of the last one that followed a gap of maxLinkReportAge.
+	resumedAt time.Time
 	// behindSince is the arrival of the first of the consecutive heartbeats whose wall time was ignored, or zero.
 	behindSince  time.Time
 	disk         catalog.DiskUsage
@@ -152,7 +154,10 @@ func (l *leader) receiveHeartbeat(message heartbeat) leaseGrant {
 	received.catalogIndex, received.failure = message.CatalogIndex, message.Failure
 	received.soundAt, received.retention, received.isCatchingUp = received.receivedAt, message.Retention, message.IsCatchingUp
 	received.latencies, received.unreachable, received.load = message.Latencies, message.Unreachable, message.Load
-	received.coreCount = message.CoreCount
+	received.coreCount, received.resumedAt = message.CoreCount, previous.resumedAt
+	if previous.resumedAt.IsZero() || received.receivedAt.Sub(previous.receivedAt) > maxLinkReportAge {
+		received.resumedAt = received.receivedAt
+	}
 	if message.Failure != "" && previous.failure != "" {
 		received.soundAt = previous.soundAt
 	}
