@@ -275,6 +275,7 @@ func (r *replica) endLeadership() {
 	group.mutex.Unlock()
 	group.applier.queueLeadershipEnd(r.leaderTerm, proposals, err)
 	r.leaderTerm, r.proposals, r.desiredVoters, r.payloadCheck = 0, nil, nil, nil
+	r.store.prefetches = nil
 	r.clearHolders()
 	clear(r.promptFollowers)
 	for _, remote := range r.remotes {

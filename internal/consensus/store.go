@@ -51,6 +51,7 @@ type logStore struct {
 	cachedBytes       int
 	evictedIndex      uint64 // The last index given to the applier. No entry through it is cached.
 	recoveredSnapshot []byte // From Open until Start.
+	prefetches        []*prefetch
 
 	mutex      sync.RWMutex // Held for writing while the loop changes these fields.
 	firstIndex uint64
@@ -179,6 +180,7 @@ func (s *logStore) replaceSnapshot(snapshot snapshotMetadata, keepsSuffix bool) 
 	s.uncacheSlots(s.slots[:discardedCount])
 	s.firstIndex, s.slots = snapshot.Index+1, slices.Clone(s.slots[discardedCount:])
 	s.mutex.Unlock()
+	s.prefetches = slices.DeleteFunc(s.prefetches, func(p *prefetch) bool { return p.firstIndex <= snapshot.Index })
 	s.memberships = slices.DeleteFunc(s.memberships, func(m membership) bool {
 		return m.Index <= snapshot.Index || !keepsSuffix
 	})
@@ -228,21 +230,39 @@ func (s *logStore) Entries(firstIndex, endIndex, maxBytes uint64) ([]*pb.Entry, 
 	if firstIndex < s.firstIndex {
 		return nil, raft.ErrCompacted
 	}
-	var entries []*pb.Entry
+	endIndex = s.limitEndIndex(firstIndex, endIndex, maxBytes)
+	if entries, isPrefetched := s.takePrefetchedEntries(firstIndex, endIndex); isPrefetched {
+		return entries, nil
+	}
+	entries, err := s.readConsecutiveEntries(firstIndex, endIndex)
+	// Raft reads an applied entry only for a follower, and repeats that with each heartbeat. It needs any other at once.
+	failedIndex := firstIndex + uint64(len(entries))
+	if isCorruption(err) && failedIndex <= s.host.replicas[s.group].node.BasicStatus().Applied {
+		s.startRepair(failedIndex)
+	} else if err != nil {
+		s.host.fail(err)
+		return nil, err
+	}
+	return entries, nil
+}
+
+// limitEndIndex lowers endIndex until the entries from firstIndex on have at most maxBytes, or only one remains.
+func (s *logStore) limitEndIndex(firstIndex, endIndex, maxBytes uint64) uint64 {
 	for index, sizeBytes := firstIndex, uint64(0); index < endIndex; index++ {
 		sizeBytes += uint64(s.slots[index-s.firstIndex].location.SizeBytes) + entryOverheadBytes
-		if sizeBytes > maxBytes && len(entries) > 0 {
-			break
+		if sizeBytes > maxBytes && index > firstIndex {
+			return index
 		}
+	}
+	return endIndex
+}
+
+// readConsecutiveEntries returns the entries from firstIndex to endIndex, or those before the first error of readEntry.
+func (s *logStore) readConsecutiveEntries(firstIndex, endIndex uint64) (entries []*pb.Entry, err error) {
+	for index := firstIndex; index < endIndex; index++ {
 		entry, err := s.readEntry(index)
-		// Raft reads an applied entry only for a follower, and repeats that with each heartbeat. It needs any other at once.
-		if isCorruption(err) && index <= s.host.replicas[s.group].node.BasicStatus().Applied {
-			s.startRepair(index)
-			break
-		}
 		if err != nil {
-			s.host.fail(err)
-			return nil, err
+			return entries, err
 		}
 		entries = append(entries, entry)
 	}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/wal"
 )
@@ -22,6 +23,7 @@ type FileSystem struct {
 	durableFiles map[string]*file
 	writeError   error
 	syncError    error
+	onNextRead   atomic.Pointer[func()]
 }
 
 type file struct {
@@ -35,6 +37,9 @@ type file struct {
 func NewFileSystem() *FileSystem {
 	return &FileSystem{files: map[string]*file{}, durableFiles: map[string]*file{}}
 }
+
+// InterceptNextRead makes the next read of any file call hook first.
+func (f *FileSystem) InterceptNextRead(hook func()) { f.onNextRead.Store(&hook) }
 
 // SetErrors makes writes stop halfway with writeError, and syncs fail with syncError. Nil ends a fault.
 func (f *FileSystem) SetErrors(writeError, syncError error) {
@@ -124,6 +129,9 @@ func (f *file) copySector(destination []byte, sector int) []byte {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	if hook := f.fileSystem.onNextRead.Swap(nil); hook != nil {
+		(*hook)()
+	}
 	f.fileSystem.mutex.Lock()
 	defer f.fileSystem.mutex.Unlock()
 	if byteCount := copy(buffer, f.data[min(int(offset), len(f.data)):]); byteCount < len(buffer) {
