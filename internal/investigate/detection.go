@@ -19,7 +19,7 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 		details.boundMissingTraffic, details.examineScope, details.waitIfDegraded,
 		onsets.weighLosses, verification.verifyBusiestInstances,
 		verification.weighRawRecords, verification.weighClientErrors, onsets.dateOnsets,
-		dependencies.examineDependencies, named.examineNamedFilter, examineOutcomes, queues.measureQueueDelays,
+		dependencies.examineDependencies, named.examineNamedSymptom, examineOutcomes, queues.measureQueueDelays,
 		queues.measureTransitTimes, queues.weighQueueRecurrences, onsets.weighDailyRecurrences,
 		onsets.weighEarlierEpisodes,
 	} {
@@ -55,9 +55,9 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 	return endedSymptoms, nil
 }
 
-// waitIfDegraded takes the turn of a search that will read raw records, because it has degradation to explain or to find.
+// waitIfDegraded takes the turn of a search that will read raw records, because it has degradation to explain.
 func (a *detectionStage) waitIfDegraded(ctx context.Context) error {
-	isDegraded := !a.request.Symptom.IsZero()
+	isDegraded := false
 	for service := range a.scope.IterateNotable() {
 		isDegraded = isDegraded || hasDefiniteSymptom(service)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
@@ -69,59 +70,112 @@ func describeNamedChange(symptom client.NamedSymptom) string {
 	}
 }
 
-// findNamedServices finds the services in scope whose current records have the fields or the metric of the symptom.
-func (a *namedStage) findNamedServices(ctx context.Context) error {
-	namedSymptom := a.request.Symptom
-	if namedSymptom.IsZero() || len(a.scope.Services) == 0 {
+// findNamedServices finds the services in scope whose current records can have the fields or the metric of the symptom.
+// It scans records only if the rollups leave more than smallScopeSize services, or lack the metric.
+func (a *namedStage) findNamedServices(ctx context.Context) (err error) {
+	symptom := a.request.Symptom
+	if symptom.IsZero() || len(a.scope.Services) == 0 {
 		return nil
 	}
+	services := a.scope.ListServices()
+	if symptom.Metric == "" {
+		if a.namedServices, err = a.screenDurations(ctx, services); err != nil || len(a.namedServices) <= smallScopeSize {
+			return err
+		}
+		services = a.namedServices
+	} else if len(services) <= smallScopeSize {
+		if a.namedServices, err = a.findHealthMetricServices(ctx, services); err != nil || len(a.namedServices) > 0 {
+			return err
+		}
+	}
+	a.namedServices, err = a.rankNamedServices(ctx, services)
+	return err
+}
+
+// rankNamedServices returns up to smallScopeSize of the sorted services, by their current records with the symptom.
+func (a *namedStage) rankNamedServices(ctx context.Context, services []string) (ranked []string, _ error) {
+	symptom := a.request.Symptom
 	request := query.Request{
-		Signal: getNamedSignal(namedSymptom), Filter: report.ListPopulationFilters("", namedSymptom.Filter),
-		GroupBy:    []string{"service"},
-		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: namedSymptom.Filter}}, Limit: query.MaxLimit,
+		Signal: getNamedSignal(symptom), Filter: listSelectiveFilters(symptom), GroupBy: []string{"service"},
+		Aggregates: []query.Aggregate{{Op: query.OpCount, Filter: symptom.Filter}}, Limit: query.MaxLimit,
 	}
-	if namedSymptom.Metric != "" {
-		request.Filter = append(request.Filter, report.FilterEqual("name", namedSymptom.Metric))
+	if symptom.Metric != "" {
+		request.Filter = append(request.Filter, report.FilterEqual("name", symptom.Metric))
 	}
-	if !a.isFleetWide && len(a.scope.Services) <= maxDetailedServices {
-		request.Filter = append(request.Filter, filterIn("service", a.scope.ListServices()))
+	if len(services) <= maxDetailedServices {
+		request.Filter = append(request.Filter, filterIn("service", services))
 	}
-	rows, err := a.queryRows(ctx, request, a.windows.current)
+	// With whole cells, a query.CountIndex leaves no edge to scan.
+	rows, err := a.queryRows(ctx, request, a.layOutCurrentCells().getBounds())
 	slices.SortStableFunc(rows, func(left, right query.Row) int { return cmp.Compare(right.Values[0], left.Values[0]) })
 	for _, row := range rows {
-		if row.Values[0] == 0 && len(a.namedServices) >= smallScopeSize {
+		if row.Values[0] == 0 && len(ranked) >= smallScopeSize {
 			break // The remaining services have no current record with the symptom.
 		}
-		if name, _ := row.Group[0].(string); a.scope.Services[name] != nil {
-			a.namedServices = append(a.namedServices, name)
+		name, _ := row.Group[0].(string)
+		if _, exists := slices.BinarySearch(services, name); exists {
+			ranked = append(ranked, name)
 		}
 	}
-	if len(a.namedServices) > smallScopeSize {
+	if len(ranked) > smallScopeSize {
 		a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s was examined in only %d of %d services.",
-			formatNamedSymptom(namedSymptom), smallScopeSize, len(a.namedServices)))
-		a.namedServices = a.namedServices[:smallScopeSize]
+			formatNamedSymptom(symptom), smallScopeSize, len(ranked)))
 	}
-	if len(a.namedServices) == 0 {
+	return ranked[:min(len(ranked), smallScopeSize)], err
+}
+
+// listSelectiveFilters is report.ListPopulationFilters without the fields that every span has, whose filters would keep a
+// query.CountIndex from answering.
+func listSelectiveFilters(symptom client.NamedSymptom) []query.Filter {
+	return slices.DeleteFunc(report.ListPopulationFilters("", symptom.Filter), func(filter query.Filter) bool {
+		return getNamedSignal(symptom) == model.Traces &&
+			slices.Contains([]string{block.ColumnStatus, block.ColumnKind, block.ColumnDuration}, filter.Field)
+	})
+}
+
+// examineNamedSymptom tests the filter of the symptom. The detailStep has tested a metric.
+func (a *namedStage) examineNamedSymptom(ctx context.Context) (err error) {
+	symptom, services := a.request.Symptom, a.namedServices
+	if symptom.IsZero() || len(a.scope.Services) == 0 {
+		return nil
+	}
+	if len(symptom.Filter) > 0 && len(services) > 0 {
+		services, err = a.examineNamedFilter(ctx)
+	}
+	a.hasUnreadHistory = a.hasUnreadHistory || len(services) > 0 && a.hasRecordsBefore(a.getRawLookbackStart())
+	if a.namedServices = slices.Concat(a.namedServices, a.screenedServices); len(a.namedServices) == 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.",
-			request.Signal, formatNamedSymptom(namedSymptom)))
+			getNamedSignal(symptom), formatNamedSymptom(symptom)))
 	}
 	return err
 }
 
-// examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields.
-func (a *namedStage) examineNamedFilter(ctx context.Context) error {
+// examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields. It reads
+// the current window first, and the baseline only of the services that it returns, in which that share can have risen.
+func (a *namedStage) examineNamedFilter(ctx context.Context) (suspects []string, _ error) {
 	filter, signal, timeline := a.request.Symptom.Filter, getNamedSignal(a.request.Symptom), a.scope.Timeline
-	a.hasUnreadHistory = a.hasUnreadHistory || len(a.namedServices) > 0 && a.hasRecordsBefore(a.getRawLookbackStart())
-	if len(filter) == 0 || len(a.namedServices) == 0 {
-		return nil
+	shares := a.newShareReader(signal, a.namedServices, filter, listSelectiveFilters(a.request.Symptom))
+	if err := shares.readCells(ctx, a.namedServices, timeline.GetCurrent()); err != nil {
+		return nil, err
 	}
-	seriesByService, err := a.readShares(ctx, signal, a.namedServices, filter, report.ListPopulationFilters("", filter)...)
-	if err != nil {
-		return err
+	a.namedServices = slices.DeleteFunc(slices.Clone(a.namedServices), func(name string) bool {
+		return shares.seriesByService[name][0].Sum(timeline.GetCurrent()).Weight == 0
+	})
+	suspects = slices.DeleteFunc(slices.Clone(a.namedServices), func(name string) bool {
+		return isShareNegligible(shares.seriesByService[name][0][timeline.CurrentStart:])
+	})
+	if len(suspects) == 0 {
+		return nil, nil
 	}
-	for _, name := range a.namedServices {
-		allShares := seriesByService[name][1]
-		symptom := detect.FindNamedShare(timeline, seriesByService[name][0], allShares)
+	if err := waitForTurn(ctx, false); err != nil {
+		return nil, err
+	}
+	if err := shares.readCells(ctx, suspects, changepoint.Interval{End: timeline.CurrentStart}); err != nil {
+		return nil, err
+	}
+	for _, name := range suspects {
+		allShares := shares.seriesByService[name][1]
+		symptom := detect.FindNamedShare(timeline, shares.seriesByService[name][0], allShares)
 		symptom.Service, symptom.Signal, symptom.Filter = name, signal, filter
 		if symptom.Name = formatNamedSymptom(a.request.Symptom); symptom.IsSignificant() {
 			symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
@@ -131,38 +185,51 @@ func (a *namedStage) examineNamedFilter(ctx context.Context) error {
 			a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s has no baseline in %s.", symptom.Name, name))
 		}
 	}
-	return nil
+	return suspects, nil
 }
 
-// readShares returns, for each of services, the share of the records that match filter: among those that match
-// population, and then among all.
+// readShares returns shareReader.seriesByService for all cells.
 func (a *scopeReader) readShares(
 	ctx context.Context, signal model.Signal, services []string, filter []query.Filter, population ...query.Filter,
 ) (map[any][2]changepoint.Series, error) {
-	timeline := a.scope.Timeline
-	request := query.Request{
+	shares := a.newShareReader(signal, services, filter, population)
+	return shares.seriesByService, shares.readCells(ctx, services, changepoint.Interval{End: len(a.scope.Timeline.Cells)})
+}
+
+// shareReader counts the records that match a filter.
+type shareReader struct {
+	*scopeReader
+	counts query.Request // Without its services and times.
+	// seriesByService has the share of those records among those that match a population, and then among all.
+	seriesByService map[any][2]changepoint.Series
+}
+
+func (a *scopeReader) newShareReader(signal model.Signal, services []string, filter, population []query.Filter) shareReader {
+	counts := query.Request{
 		Signal: signal, GroupBy: []string{"service"}, Limit: query.MaxLimit,
-		Filter: []query.Filter{filterIn("service", services)},
 		Aggregates: []query.Aggregate{
 			{Op: query.OpCount, Filter: filter}, {Op: query.OpCount, Filter: population},
 			{Op: query.OpCount},
 		},
 	}
-	seriesByService := map[any][2]changepoint.Series{}
+	seriesByService, cellCount := map[any][2]changepoint.Series{}, len(a.scope.Timeline.Cells)
 	for _, name := range services {
-		seriesByService[name] = [2]changepoint.Series{
-			make(changepoint.Series, len(timeline.Cells)), make(changepoint.Series, len(timeline.Cells)),
-		}
+		seriesByService[name] = [2]changepoint.Series{make(changepoint.Series, cellCount), make(changepoint.Series, cellCount)}
 	}
-	reads := a.planShareReads(a.scope.SumRates(signal, services...))
-	return seriesByService, admission.ForEach(ctx, len(reads), readConcurrency, func(ctx context.Context,
-		index int) error {
-		read, request := reads[index], request
-		request.Step = time.Duration(read.grid.StepNanos).String()
-		rows, err := a.queryRows(ctx, request, read.times)
+	return shareReader{a, counts, seriesByService}
+}
+
+// readCells sets cells, which are whole grids of the layout, in the series of services.
+func (s shareReader) readCells(ctx context.Context, services []string, cells changepoint.Interval) error {
+	reads := slices.DeleteFunc(s.planShareReads(s.scope.SumRates(s.counts.Signal, services...)),
+		func(read shareRead) bool { return !cells.Contains(read.firstCell) })
+	return admission.ForEach(ctx, len(reads), readConcurrency, func(ctx context.Context, index int) error {
+		read, request := reads[index], s.counts
+		request.Filter, request.Step = []query.Filter{filterIn("service", services)}, time.Duration(read.grid.StepNanos).String()
+		rows, err := s.queryRows(ctx, request, read.times)
 		for _, row := range rows {
 			cell := read.firstCell + int((int64(row.Time)-read.grid.StartNanos)/read.grid.StepNanos)
-			for index, series := range seriesByService[row.Group[0]] {
+			for index, series := range s.seriesByService[row.Group[0]] {
 				series[cell] = changepoint.Sample{Sum: row.Values[0], Weight: row.Values[1+index]}
 			}
 		}

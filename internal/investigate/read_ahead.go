@@ -105,7 +105,7 @@ func (u readAheadUse) claimRead(key xxh3.Uint128) (early *earlyRead, isNew bool)
 // startReadAhead starts the later reads of a search whose scope is small, and healthy according to the record.
 func (a *screenStage) startReadAhead(ctx context.Context) {
 	use, _ := ctx.Value(readAheadKey{}).(readAheadUse)
-	if use.readAhead == nil || a.record == nil || !a.request.Symptom.IsZero() {
+	if use.readAhead == nil || a.record == nil || a.request.Symptom.Metric != "" {
 		return
 	}
 	predicted := a.predictScope(a.record)

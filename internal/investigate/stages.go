@@ -73,6 +73,8 @@ type namedStage struct {
 	*gaps
 
 	namedServices []string // Those that can have it.
+	// screenedServices do not have it according to their rollups. examineNamedSymptom adds them to namedServices.
+	screenedServices []string
 }
 
 // detectionStage finds the symptoms in the rollups of operations, templates and instances.

@@ -95,6 +95,18 @@ func (c *SpanCell) AddSpan(durationNanos int64, outcome semconv.Outcome) {
 	}
 }
 
+// CountPossiblySlower returns an upper bound of the number of spans that last for at least durationNanos.
+func (c *SpanCell) CountPossiblySlower(durationNanos int64) (count int64) {
+	octave := GetLevel(durationNanos)/LevelsPerOctave - firstSlowOctave
+	if octave < 0 {
+		return c.Count
+	}
+	for _, slowCount := range c.SlowCounts[min(octave, SlowOctaveCount-1):] {
+		count += slowCount
+	}
+	return count
+}
+
 // SumSpanCells returns the sum of cells.
 func SumSpanCells(cells []SpanCell) (total SpanCell) {
 	for cell := range cells {
