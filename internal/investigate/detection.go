@@ -19,7 +19,8 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 		details.boundMissingTraffic, details.examineScope, details.waitIfDegraded,
 		onsets.weighLosses, verification.verifyBusiestInstances,
 		verification.weighRawRecords, verification.weighClientErrors, onsets.dateOnsets,
-		dependencies.examineDependencies, named.examineNamedSymptom, examineOutcomes, queues.measureQueueDelays,
+		dependencies.examineDependencies, named.examineNamedSymptom, details.waitIfDegraded,
+		examineOutcomes, queues.measureQueueDelays,
 		queues.measureTransitTimes, queues.weighQueueRecurrences, onsets.weighDailyRecurrences,
 		onsets.weighEarlierEpisodes,
 	} {

@@ -70,7 +70,7 @@ func describeNamedChange(symptom client.NamedSymptom) string {
 	}
 }
 
-// findNamedServices finds the services in scope whose current records can have the fields or the metric of the symptom.
+// findNamedServices finds the services in scope whose current records can have the symptom's fields or metric.
 // It scans records only if the rollups leave more than smallScopeSize services, or lack the metric.
 func (a *namedStage) findNamedServices(ctx context.Context) (err error) {
 	symptom := a.request.Symptom
@@ -79,7 +79,8 @@ func (a *namedStage) findNamedServices(ctx context.Context) (err error) {
 	}
 	services := a.scope.ListServices()
 	if symptom.Metric == "" {
-		if a.namedServices, err = a.screenDurations(ctx, services); err != nil || len(a.namedServices) <= smallScopeSize {
+		a.namedServices, err = a.screenDurations(ctx, services)
+		if err != nil || len(a.namedServices) <= smallScopeSize {
 			return err
 		}
 		services = a.namedServices
@@ -124,8 +125,8 @@ func (a *namedStage) rankNamedServices(ctx context.Context, services []string) (
 	return ranked[:min(len(ranked), smallScopeSize)], err
 }
 
-// listSelectiveFilters is report.ListPopulationFilters without the fields that every span has, whose filters would keep a
-// query.CountIndex from answering.
+// listSelectiveFilters is report.ListPopulationFilters without the fields that every span has, whose filters
+// would keep a query.CountIndex from answering.
 func listSelectiveFilters(symptom client.NamedSymptom) []query.Filter {
 	return slices.DeleteFunc(report.ListPopulationFilters("", symptom.Filter), func(filter query.Filter) bool {
 		return getNamedSignal(symptom) == model.Traces &&
@@ -150,8 +151,8 @@ func (a *namedStage) examineNamedSymptom(ctx context.Context) (err error) {
 	return err
 }
 
-// examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields. It reads
-// the current window first, and the baseline only of the services that it returns, in which that share can have risen.
+// examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields. It
+// reads the current window first, and then the baseline of the suspects, in which that share can have risen.
 func (a *namedStage) examineNamedFilter(ctx context.Context) (suspects []string, _ error) {
 	filter, signal, timeline := a.request.Symptom.Filter, getNamedSignal(a.request.Symptom), a.scope.Timeline
 	shares := a.newShareReader(signal, a.namedServices, filter, listSelectiveFilters(a.request.Symptom))
@@ -167,8 +168,10 @@ func (a *namedStage) examineNamedFilter(ctx context.Context) (suspects []string,
 	if len(suspects) == 0 {
 		return nil, nil
 	}
-	if err := waitForTurn(ctx, false); err != nil {
-		return nil, err
+	if !shares.buildRequest(suspects, a.planShareReads(0)[0]).IsIndexable() {
+		if err := waitForTurn(ctx, false); err != nil {
+			return nil, err
+		}
 	}
 	if err := shares.readCells(ctx, suspects, changepoint.Interval{End: timeline.CurrentStart}); err != nil {
 		return nil, err
@@ -193,7 +196,8 @@ func (a *scopeReader) readShares(
 	ctx context.Context, signal model.Signal, services []string, filter []query.Filter, population ...query.Filter,
 ) (map[any][2]changepoint.Series, error) {
 	shares := a.newShareReader(signal, services, filter, population)
-	return shares.seriesByService, shares.readCells(ctx, services, changepoint.Interval{End: len(a.scope.Timeline.Cells)})
+	err := shares.readCells(ctx, services, changepoint.Interval{End: len(a.scope.Timeline.Cells)})
+	return shares.seriesByService, err
 }
 
 // shareReader counts the records that match a filter.
@@ -204,7 +208,9 @@ type shareReader struct {
 	seriesByService map[any][2]changepoint.Series
 }
 
-func (a *scopeReader) newShareReader(signal model.Signal, services []string, filter, population []query.Filter) shareReader {
+func (a *scopeReader) newShareReader(
+	signal model.Signal, services []string, filter, population []query.Filter,
+) shareReader {
 	counts := query.Request{
 		Signal: signal, GroupBy: []string{"service"}, Limit: query.MaxLimit,
 		Aggregates: []query.Aggregate{
@@ -214,9 +220,18 @@ func (a *scopeReader) newShareReader(signal model.Signal, services []string, fil
 	}
 	seriesByService, cellCount := map[any][2]changepoint.Series{}, len(a.scope.Timeline.Cells)
 	for _, name := range services {
-		seriesByService[name] = [2]changepoint.Series{make(changepoint.Series, cellCount), make(changepoint.Series, cellCount)}
+		seriesByService[name] = [2]changepoint.Series{
+			make(changepoint.Series, cellCount), make(changepoint.Series, cellCount),
+		}
 	}
 	return shareReader{a, counts, seriesByService}
+}
+
+func (s shareReader) buildRequest(services []string, read shareRead) *query.Request {
+	request := setTimes(s.counts, read.grid.GetTimes())
+	request.Filter = []query.Filter{filterIn("service", services)}
+	request.Step = time.Duration(read.grid.StepNanos).String()
+	return &request
 }
 
 // readCells sets cells, which are whole grids of the layout, in the series of services.
@@ -224,9 +239,8 @@ func (s shareReader) readCells(ctx context.Context, services []string, cells cha
 	reads := slices.DeleteFunc(s.planShareReads(s.scope.SumRates(s.counts.Signal, services...)),
 		func(read shareRead) bool { return !cells.Contains(read.firstCell) })
 	return admission.ForEach(ctx, len(reads), readConcurrency, func(ctx context.Context, index int) error {
-		read, request := reads[index], s.counts
-		request.Filter, request.Step = []query.Filter{filterIn("service", services)}, time.Duration(read.grid.StepNanos).String()
-		rows, err := s.queryRows(ctx, request, read.times)
+		read := reads[index]
+		rows, err := s.queryRows(ctx, *s.buildRequest(services, read), read.times)
 		for _, row := range rows {
 			cell := read.firstCell + int((int64(row.Time)-read.grid.StartNanos)/read.grid.StepNanos)
 			for index, series := range s.seriesByService[row.Group[0]] {

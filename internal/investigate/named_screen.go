@@ -16,7 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// A scan of records runs on every node. The rollups of the current window show which services need one for a named symptom.
+// A scan of records runs on every node. The current rollups show which services need one for a named symptom.
 
 // isShareNegligible reports whether no baseline can make a rise of the shares of the current cells.
 func isShareNegligible(shares changepoint.Series) bool {
@@ -64,8 +64,8 @@ func findMinDuration(symptom client.NamedSymptom) (minNanos int64) {
 	return minNanos
 }
 
-// screenDurations sets a.screenedServices to those of services with too few spans that are as slow as the symptom requires,
-// and returns the others. A filter of several fields has a population that the rollups lack.
+// screenDurations sets a.screenedServices to those of services with too few spans that are as slow as the symptom
+// requires, and returns the others. It keeps all if the filter has optional fields, whose population the rollups lack.
 func (a *namedStage) screenDurations(ctx context.Context, services []string) (_ []string, err error) {
 	minNanos := findMinDuration(a.request.Symptom)
 	if minNanos == 0 || len(listSelectiveFilters(a.request.Symptom)) > 0 {

@@ -11,8 +11,10 @@ import (
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 // countRecorder is a query.CountIndex that records the times of the requests by status, and answers none.
@@ -94,6 +96,23 @@ func TestAShareIsNegligibleOnlyIfEveryCellIs(t *testing.T) {
 	} {
 		if actual := isShareNegligible(testCase.shares); actual != testCase.expected {
 			t.Errorf("%s: isShareNegligible=%t, expected %t", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestOnlyStatusesAndLevelsNeedNoScanOfTheBaseline(t *testing.T) {
+	a := &scopeReader{scope: &localize.Scope{Timeline: &changepoint.Timeline{}}}
+	read := shareRead{grid: summary.NewGrid(model.TimeRange{Start: testStart, End: testStart + hour}, minute)}
+	for _, testCase := range []struct {
+		signal   client.Signal
+		field    string
+		expected bool
+	}{{client.Traces, "status", true}, {client.Logs, "severity", true}, {client.Logs, "body", false}} {
+		filter := []query.Filter{{Field: testCase.field, Op: query.OpEqual, Value: "error"}}
+		symptom := client.NamedSymptom{Signal: testCase.signal, Filter: filter}
+		shares := a.newShareReader(getNamedSignal(symptom), nil, filter, listSelectiveFilters(symptom))
+		if actual := shares.buildRequest([]string{"tax"}, read).IsIndexable(); actual != testCase.expected {
+			t.Errorf("field=%s: IsIndexable=%t, expected %t", testCase.field, actual, testCase.expected)
 		}
 	}
 }

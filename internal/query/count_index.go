@@ -69,6 +69,12 @@ func (e *Engine) SetCountIndex(index CountIndex, minRowCount int64) {
 	e.countIndex, e.minIndexedRows = index, minRowCount
 }
 
+// IsIndexable reports whether a CountIndex has all fields and aggregates of r.
+func (r *Request) IsIndexable() bool {
+	shape, err := convertRequest(r)
+	return err == nil && chooseCountField(&shape) != 0
+}
+
 // chooseCountField returns the field whose counts can answer source, or 0.
 func chooseCountField(source *scan.Shape) CountField {
 	conditions, fields := slices.Clone(source.Conditions), slices.Clone(source.Grouping.GroupBy)
