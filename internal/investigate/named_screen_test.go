@@ -5,9 +5,11 @@ import (
 	"math"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block/blocktest"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -115,4 +117,25 @@ func TestOnlyStatusesAndLevelsNeedNoScanOfTheBaseline(t *testing.T) {
 			t.Errorf("field=%s: IsIndexable=%t, expected %t", testCase.field, actual, testCase.expected)
 		}
 	}
+}
+
+func TestAScanOfAMetricIsNotHedgedAfterTheLatencyOfRollups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := &Engine{}
+		runCall := func(metric string, latency time.Duration) (isLate bool) {
+			usual := engine.getUsualLatency(detailStep.method, &servicesTask{Metric: metric})
+			stragglers := admission.NewStragglerDetector(1, usual)
+			defer stragglers.RecordFinish()
+			time.Sleep(latency)
+			return stragglers.IsLate()
+		}
+		runCall("", 10*time.Millisecond)
+		runCall("errors_total", time.Second)
+		if runCall("errors_total", time.Second) {
+			t.Error("a scan of a metric is late after the latency of the previous one")
+		}
+		if !runCall("", time.Second) {
+			t.Error("a read of rollups is not late after 100 times the latency of the previous one")
+		}
+	})
 }

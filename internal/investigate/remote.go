@@ -114,8 +114,7 @@ func (s remoteStep[Element]) dispatchTask(
 	task.Tenant, task.Snapshot = r.snapshot.Tenant, r.snapshot.ID
 	parts := r.divideTask(task)
 	elements := make([][]Element, len(parts))
-	isWide := len(task.Partitions) > 0 || len(task.Services) > smallScopeSize
-	stragglers := admission.NewStragglerDetector(len(parts), r.stepLatencies.Get(s.method, isWide))
+	stragglers := admission.NewStragglerDetector(len(parts), r.getUsualLatency(s.method, &task))
 	err := admission.ForEach(ctx, len(parts), len(parts), func(ctx context.Context, index int) (err error) {
 		defer stragglers.RecordFinish()
 		var hasStandbys cache.Lazy[bool]
@@ -139,6 +138,15 @@ func (s remoteStep[Element]) dispatchTask(
 		return err
 	})
 	return slices.Concat(elements...), err
+}
+
+// getUsualLatency returns that of the calls of method that are like task. One with a Metric scans rows on all nodes.
+// Compared with reads of rollups it would always be late, and its hedge would repeat that scan.
+func (e *Engine) getUsualLatency(method string, task *servicesTask) *admission.UsualLatency {
+	if task.Metric != "" {
+		method += "/metric"
+	}
+	return e.stepLatencies.Get(method, len(task.Partitions) > 0 || len(task.Services) > smallScopeSize)
 }
 
 // hasStandbys reports whether other nodes can run all of part. While a zone is down, most partitions have one replica.
