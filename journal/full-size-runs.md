@@ -21,3 +21,8 @@ The senders started 85 s behind, by mistake. The cluster then took 8.0 million r
 
 **Question.** Do the repairs of run 1 hold: no missed cause, evidence without a queue, cheaper ticks? And what do 200 users and the senders see when a zone is cut off
 for 3 minutes, when one node has half of its processors, and when all nodes restart? One machine cannot lose a third of its cores and keep the rest saturated.
+
+## Run 3
+
+**Question.** What does 0.6.0 take on the machines of run 2, for ingest and for a round? Ratios between runs on other machines say little, because the host
+withholds 5 to 15% of the CPU time. Then, on the same machines: do ticks that are not cancelled end the refusals without a zone?
