@@ -74,13 +74,17 @@ func (r reader) findRareTemplates(ctx context.Context, task rareLogTask) (templa
 		return nil, err
 	}
 	service, history, near := task.Service, task.History, task.Near
-	rows, err := r.queryOwner(ctx, service, setTimes(counts, history), setTimes(counts, near))
+	steps := query.Request{
+		Signal: model.Logs, Filter: []query.Filter{report.FilterEqual("service", service)}, Aggregates: counts.Aggregates,
+		Step: time.Duration(summary.BucketNanos).String(), Limit: query.MaxLimit,
+	}
+	rows, err := r.queryOwner(ctx, service, setTimes(counts, history), setTimes(counts, near), setTimes(steps, history))
 	if err != nil {
 		return nil, err
 	}
-	usualCounts := map[any]float64{}
+	usualCounts, historyNanos := map[any]float64{}, computeObservedNanos(history, rows[2])
 	for _, row := range rows[0] {
-		usualCounts[row.Group[0]] = row.Values[0] * float64(near.End-near.Start) / float64(history.End-history.Start)
+		usualCounts[row.Group[0]] = row.Values[0] * float64(near.End-near.Start) / float64(historyNanos)
 	}
 	getRatio := func(row query.Row) float64 { return usualCounts[row.Group[0]] / row.Values[0] }
 	rareRows := slices.DeleteFunc(rows[1], func(row query.Row) bool { return minRateRatio*getRatio(row) > 1 })
@@ -105,6 +109,24 @@ func (r reader) findRareTemplates(ctx context.Context, task rareLogTask) (templa
 		}
 	}
 	return templates, err
+}
+
+// computeObservedNanos returns the duration of history without its longest gap, in which the logs can be missing. steps
+// has the count of the service's logs in each bucket. A few logs cannot tell a gap from a pause.
+func computeObservedNanos(history model.TimeRange, steps []query.Row) int64 {
+	const minLogCount = 20
+	starts, logCount := []int64{history.Start - summary.BucketNanos, history.End}, 0.0
+	for _, step := range steps {
+		if step.Values[0] > 0 {
+			starts, logCount = append(starts, int64(step.Time)), logCount+step.Values[0]
+		}
+	}
+	slices.Sort(starts)
+	var gapNanos int64
+	for index := 1; index < len(starts) && logCount >= minLogCount; index++ {
+		gapNanos = max(gapNanos, starts[index]-starts[index-1]-summary.BucketNanos)
+	}
+	return history.End - history.Start - gapNanos
 }
 
 // findFirstBuckets returns the first 10 s with a record of each template of rows, which are a result of counts. The
