@@ -255,6 +255,11 @@ func (p *recoveryPlanner) planShard(shard *catalog.Shard, plan *recoveryPlan) er
 	} else if lostIndex > p.state.GetReleasedIndex(shard.ID) {
 		plan.command.CompactedIndexes[shard.ID] = lostIndex
 	}
+	// The first command of a restarted catalog has no Shards. It must give up the logged flushes too, or else it would
+	// take their batch index files for those of surviving rows.
+	if found.recovery.UsesSnapshot && shard.FlushedIndex > p.state.GetReleasedIndex(shard.ID) {
+		plan.command.CompactedIndexes[shard.ID] = max(found.compactedIndex, shard.FlushedIndex)
+	}
 	log.Watermarks = watermarks
 	if found.recovery.Source.ID == 0 {
 		candidates := slices.DeleteFunc(p.state.ListNodes(), func(node *catalog.Node) bool {

@@ -246,6 +246,10 @@ func TestResendsRestoreTheBatchesThatARecoveryGivesUp(t *testing.T) {
 		if len(missing) > 0 && len(recovery.Gaps) == 0 {
 			s.t.Errorf("the recovery states no gap, but batches=%v are missing", missing)
 		}
+		// A lost part can also have the unacknowledged batch of each source.
+		if maxCount := (len(missing) + loadSourceCount) * loadRecordsPerBatch; recovery.LostPartRows > int64(maxCount) {
+			s.t.Errorf("the recovery states lost_part_rows=%d, expected at most %d", recovery.LostPartRows, maxCount)
+		}
 		for range 2 { // The second round repeats the resends.
 			storedCount := s.load.resendAll()
 			s.t.Logf("the resends have stored batch_count=%d", storedCount)
