@@ -10,7 +10,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -33,8 +32,7 @@ func runRandomFaults(t *testing.T, nodeCount, voterCount int) {
 	t.Parallel()
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runRandomFaultsOfSeed(t, seed, nodeCount, voterCount) })
+			runSimulation(t, func(t *testing.T) { runRandomFaultsOfSeed(t, seed, nodeCount, voterCount) })
 		})
 	}
 }
