@@ -42,7 +42,7 @@ The rest is the cost per request, of which [ingest-cpu.md](ingest-cpu.md) has th
 | Leaders send decoded rows to each service's owner, which flushes a cut of all shards | 15 to 18% | Not built. It is the only large gain, but it replaces the flush protocol, the truncation of logs and the reads of unflushed rows, and one slow owner holds every log. |
 | A flush has one block per service, which merges copy | 10 to 20% | Not built. A flush has about one host of a service. Even in shared blocks it takes 9% more bytes for logs, 17% for spans and 105% for metrics. |
 | Flush bodies as compressed text, and mine templates in the merge | 1% | Not built. Mining moves instead of vanishing, the token filter needs a pass of its own, and flushed bytes at least double. |
-| **A flush compresses only text** (3527e6f5) | 2 to 3% | Kept. The earlier design is its parent commit. |
+| **A flush compresses only text** (3527e6f5) | 2 to 3% | Kept, and [narrowed in 0.7.0](ingest-cpu-0.7.0.md). The earlier design is its parent commit. |
 
 Codes, deltas and frame headers are already bit-packed, and for pages of a few KiB, building Huffman tables costs more than coding. Such a page is now a zstd frame of raw blocks,
 which every release reads. A block that a merge could copy is still compressed. `BenchmarkCorpus` with 20 shards, in alternating runs on the shared machine:
