@@ -67,6 +67,7 @@ type Result struct {
 	DerivedSource   string            // Of a numbered batch without a stated source.
 	Position        model.LogPosition // The commit token.
 	PreferredURL    string            // Of the shard's leader, if this node had to forward the batch.
+	ShouldReconnect bool              // The sender's connection should end after the response. See reconnections.
 	RejectedCount   int64
 	RejectedMessage string
 	// The numbers of stored remote write float samples, native histograms and exemplars.
@@ -119,6 +120,7 @@ type Service struct {
 	delayedTenants delayedTenants
 	sourceHints    sourceHints
 	spreadHints    spreadHints
+	reconnections  *reconnections
 	jitters        retryJitters
 	priority       agePriority
 	rates          *rateLimiter
@@ -139,7 +141,7 @@ func NewService(options Options) *Service {
 	}
 	s := &Service{
 		options: options, sourceHints: newSourceHints(), spreadHints: newSpreadHints(),
-		waitForCatalog: options.Shards.WaitForCatalog,
+		reconnections: newReconnections(), waitForCatalog: options.Shards.WaitForCatalog,
 	}
 	share := &partitionShare{listShards: options.Catalog.ListShards, listUnreachable: s.listUnreachableNodes}
 	s.rates = newRateLimiter(configuredRateFormat,
@@ -269,6 +271,8 @@ func (s *Service) routeAndDeliver(ctx context.Context, request *Request) (Result
 	}
 	if err == nil {
 		s.addUnreadRecords(&result, batch)
+		result.ShouldReconnect = s.reconnections.recordBatch(request, batch.Metadata.Stream.Source, result.PreferredURL,
+			s.isBehind)
 		if batch.Metadata.IsAnonymous && batch.Metadata.Sequence != 0 {
 			result.DerivedSource = batch.Metadata.Stream.Source
 		}

@@ -142,6 +142,9 @@ func (h *handler) storeBatch(
 	if result.PreferredURL != "" {
 		header["X-Preferred-Node-Url"] = []string{result.PreferredURL}
 	}
+	if result.ShouldReconnect { // For HTTP/2, net/http sends GOAWAY instead, and finishes the open streams.
+		header["Connection"] = []string{"close"}
+	}
 	if isExactHeaderValue(result.DerivedSource) {
 		header["X-Source-Id"] = []string{result.DerivedSource}
 	} else if result.DerivedSource != "" {

@@ -102,7 +102,7 @@ func (i *decodingIngester) Write(_ context.Context, request ingest.Request) (ing
 		Duplicate: request.BatchID == "retry", Sequence: request.Sequence,
 		Position:      model.LogPosition{Shard: 1, Index: 2},
 		RejectedCount: batch.RejectedCount, RejectedMessage: batch.RejectedMessage, SampleCount: batch.SampleCount,
-		PreferredURL: "http://leader",
+		PreferredURL: "http://leader", ShouldReconnect: request.BatchID == "reconnect",
 	}, nil
 }
 
