@@ -71,9 +71,12 @@ func sendBatches(ctx context.Context, sender *client.Client, batches []loadgen.B
 		time.Sleep(time.Until(start.Add(time.Duration(batch.SendTime - batches[0].SendTime))))
 		requests.Go(func() error {
 			time.Sleep(time.Duration(index%generatorTickMilliseconds) * time.Millisecond)
-			sendTime := time.Now()
+			sendTime, signal := time.Now(), "batches"
+			if batch.Signal != combinedSignal {
+				signal = batch.Signal.String()
+			}
 			_, err := sender.SendBatch(ctx, client.Batch{
-				StreamKey: client.StreamKey{Signal: client.Signal(batch.Signal.String()), Source: batch.Source, Session: "bench"},
+				StreamKey: client.StreamKey{Signal: client.Signal(signal), Source: batch.Source, Session: "bench"},
 				Payload:   client.Payload{Body: batch.Payload, Encoding: "zstd", Watermark: time.Unix(0, batch.Watermark)},
 				Sequence:  batch.Sequence,
 			})
