@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -45,7 +43,6 @@ type cluster struct {
 	*devcluster.Cluster
 	client      *client.Client
 	recordCount int64
-	isCombined  bool
 }
 
 func startCluster(ctx context.Context, executable, dataDirectory string) (*cluster, error) {
@@ -63,13 +60,8 @@ func startCluster(ctx context.Context, executable, dataDirectory string) (*clust
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{Cluster: processes, isCombined: strings.Contains(executable, "combined")}
-	transport := &stockTransport{
-		Transport:     &http.Transport{MaxIdleConnsPerHost: 256, WriteBufferSize: 64 << 10},
-		ignoresLeader: strings.Contains(executable, "forward"), reconnects: strings.Contains(executable, "reconnect"),
-	}
-	options := client.Options{URLs: processes.ListURLs(), RetryTimeout: time.Minute, Transport: transport}
-	if c.client, err = client.New(options); err != nil {
+	c := &cluster{Cluster: processes}
+	if c.client, err = client.New(client.Options{URLs: processes.ListURLs(), RetryTimeout: time.Minute}); err != nil {
 		processes.Stop()
 	}
 	return c, err
@@ -83,7 +75,7 @@ func (c *cluster) measureLoad(ctx context.Context, batches []loadgen.Batch) (cou
 	}
 	pauseContext, stopPauses := context.WithCancel(ctx)
 	go c.pauseLastNode(pauseContext)
-	latencies, err := c.send(ctx, batches)
+	latencies, err := sendBatches(ctx, c.client, batches)
 	if stopPauses(); err != nil {
 		return nil, err
 	}
@@ -184,41 +176,4 @@ func (c *cluster) checkRecordCount(ctx context.Context) error {
 		return fmt.Errorf("stored_count=%d differs from sent_count=%d", storedCount, c.recordCount)
 	}
 	return nil
-}
-
-type stockTransport struct {
-	*http.Transport
-	ignoresLeader, reconnects bool
-}
-
-func (t *stockTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	request.Close = t.reconnects && rand.N(4) == 0
-	response, err := t.Transport.RoundTrip(request)
-	if err == nil && t.ignoresLeader {
-		response.Header.Del("X-Preferred-Node-Url")
-	}
-	return response, err
-}
-
-const combinedSignal = model.Signal(model.SignalCount)
-
-func (c *cluster) send(ctx context.Context, batches []loadgen.Batch) (loadgen.LatencySummary, error) {
-	if !c.isCombined {
-		return sendBatches(ctx, c.client, batches)
-	}
-	var requests []loadgen.Batch
-	indexes := map[[2]int64]int{}
-	for _, batch := range batches {
-		key := [2]int64{int64(batch.SourceIndex), batch.SendTime}
-		if _, exists := indexes[key]; !exists {
-			indexes[key] = len(requests)
-			requests = append(requests, loadgen.Batch{Source: batch.Source, SendTime: batch.SendTime, Signal: combinedSignal})
-		}
-		body := &requests[indexes[key]].Payload
-		for _, value := range []uint64{uint64(batch.Signal), batch.Sequence, uint64(batch.Watermark), uint64(len(batch.Payload))} {
-			*body = binary.AppendUvarint(*body, value)
-		}
-		*body = append(*body, batch.Payload...)
-	}
-	return sendBatches(ctx, c.client, requests)
 }

@@ -71,12 +71,9 @@ func sendBatches(ctx context.Context, sender *client.Client, batches []loadgen.B
 		time.Sleep(time.Until(start.Add(time.Duration(batch.SendTime - batches[0].SendTime))))
 		requests.Go(func() error {
 			time.Sleep(time.Duration(index%generatorTickMilliseconds) * time.Millisecond)
-			sendTime, signal := time.Now(), "batches"
-			if batch.Signal != combinedSignal {
-				signal = batch.Signal.String()
-			}
+			sendTime := time.Now()
 			_, err := sender.SendBatch(ctx, client.Batch{
-				StreamKey: client.StreamKey{Signal: client.Signal(signal), Source: batch.Source, Session: "bench"},
+				StreamKey: client.StreamKey{Signal: client.Signal(batch.Signal.String()), Source: batch.Source, Session: "bench"},
 				Payload:   client.Payload{Body: batch.Payload, Encoding: "zstd", Watermark: time.Unix(0, batch.Watermark)},
 				Sequence:  batch.Sequence,
 			})

@@ -2,9 +2,7 @@ package part
 
 import (
 	"encoding/binary"
-	"os"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go/format"
@@ -62,7 +60,7 @@ func (e *columnEncoder) appendChunk(data []byte, info *ColumnInfo, rowCount int)
 	isPeriodic := info.Name == block.ColumnSeries || info.Name == block.ColumnLogIndex
 	if !info.layout.isPacked() {
 		for index := firstPage; index < len(e.pages); index++ {
-			if index == 1 && (e.compressesSelectively || storesRawCodes) && isBitPacked && !isPeriodic {
+			if index == 1 && e.compressesSelectively && isBitPacked && !isPeriodic {
 				e.stored[index] = pack.AppendRawFrame(e.stored[index][:0], e.pages[index])
 				continue
 			}
@@ -283,6 +281,3 @@ func (e *columnEncoder) encodeBodies(
 	})
 	return err
 }
-
-// A prototype, selected by the name of the executable.
-var storesRawCodes = strings.Contains(os.Args[0], "rawcodes")

@@ -71,7 +71,6 @@ func Register[T Ticket](router *api.Router, ingester Ingester[T]) {
 				return h.serveGRPC(writer, request, signal)
 			})
 	}
-	router.Handle("POST /v1/batches", api.ScopeIngest, writeHTTPError, h.serveCombined)
 	router.Handle("POST "+remoteWritePath, api.ScopeIngest, writeRemoteWriteError, h.serveRemoteWrite)
 	router.Handle("POST "+lokiPushPath, api.ScopeIngest, writeLokiPushError, h.serveLokiPush)
 }

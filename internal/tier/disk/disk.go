@@ -169,11 +169,6 @@ func (d *Directory) writeToFile(target Identity, offset int64, chunk []byte) (er
 		}
 		flags |= os.O_CREATE | os.O_TRUNC
 	}
-	writtenChunk := chunk
-	if hasDirectWrites { // A large allocation is aligned to a page.
-		flags |= unix.O_DIRECT
-		writtenChunk = chunk[:(len(chunk)+directAlignment-1)/directAlignment*directAlignment]
-	}
 	path := d.GetPath(target.Copy, TemporarySuffix)
 	file, err := os.OpenFile(path, flags, 0o640)
 	if err != nil {
@@ -185,13 +180,8 @@ func (d *Directory) writeToFile(target Identity, offset int64, chunk []byte) (er
 			_ = os.Remove(path)
 		}
 	}()
-	if _, err := file.WriteAt(writtenChunk, offset); err != nil || offset+int64(len(chunk)) < target.SizeBytes {
+	if _, err := file.WriteAt(chunk, offset); err != nil || offset+int64(len(chunk)) < target.SizeBytes {
 		return err
-	}
-	if hasDirectWrites {
-		if err := file.Truncate(target.SizeBytes); err != nil {
-			return err
-		}
 	}
 	if err := file.Sync(); err != nil {
 		return err
@@ -279,6 +269,3 @@ func (d *Directory) SetSpareLogBytes(sizeBytes int64) { d.spareLogBytes.Store(si
 
 // AreReadsStalled reports whether a read has exceeded its timeout and still runs.
 func (d *Directory) AreReadsStalled() bool { return d.reads.isStalled() }
-
-// A prototype, selected by the name of the executable.
-var hasDirectWrites = strings.Contains(os.Args[0], "direct")
