@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -50,7 +51,7 @@ func (s *stockSender) sendLogs(ctx context.Context, hosts []string, batchCount i
 		}
 		_, err = new(bytes.Buffer).ReadFrom(response.Body)
 		if _ = response.Body.Close(); err != nil || response.StatusCode != http.StatusOK {
-			return 0, fmt.Errorf("status=%d error=%v, expected 200", response.StatusCode, err)
+			return 0, cmp.Or(err, fmt.Errorf("status=%d, expected 200", response.StatusCode))
 		}
 		if index >= batchCount/2 && response.Header.Get("X-Preferred-Node-Url") != "" {
 			forwardedCount++
