@@ -35,6 +35,10 @@ On 24 machines at the full load, the wait for a turn had a p99 of 0 in the round
 Without a zone and after a restart of all nodes, the record became too old, every request searched, and up to 73% were refused, while the searches delayed the ticks. That build ran two wide searches on each
 node, and ignored nodes that were behind. It now runs one, and counts those. This was not measured again.
 
+**`investigations_collapse_around_zone_outage` still fails two checks.** Six nodes shared two cores of a machine with a load average of 75 to 100. With three times the capacity offered, they gave 78 right answers a second
+(capacity 62), and 0.9 without a zone (capacity 1.2), which passes. But 60 to 90 s after the return they gave 11 instead of the required 31; the cause is undiagnosed. One attempt took 49 s instead of 45. The wait at the entry
+now counts a request's earlier attempts, which can have been the reason. The script was not run again.
+
 ## A late host of another service
 
 In the same runs, up to 23% of the answers were `inconclusive` without a fault, because any of 60,000 hosts can start a pod of any service. A verdict now waits only for the known origins of its

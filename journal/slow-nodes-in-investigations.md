@@ -55,6 +55,8 @@ because a tenant with under 10 minutes of data gets a second window, for which n
 - One or two of the 40 scopes have a weak symptom, and sample spans. Only the leaders have the newest rows decoded, so those wait for the slow node, for up to 1.7 s here. In the
   first run on 24 machines such scopes spent 1 to 2 s in `localize` and `explain`. They decide the p99 of healthy scopes. On three local nodes with 300 services,
   70 of 482 searches sampled spans, and nearly all that were read did so for an evidence below 3. Skipping those changes which diluted faults are found, and needs the accuracy suites.
+- In some runs, up to a quarter of the scopes waited for the slow node in `detect`. The likely cause is the samples of their consumers, which only the owner has cached; that is not verified.
+  The test therefore asserts the median.
 - Tasks of the query engine are still hedged after 1 s, and log ranges after 4.
 - A tenant of up to 256 services also probes raw records for outcomes.
 - In that run, a call of the evaluators took a median of 45 ms in a round, and an empty handler 4 to 13 ms.

@@ -76,6 +76,7 @@ type searchTurn struct {
 	decided     chan struct{}
 	err         error
 
+	earlierWait           time.Duration // Of the request on other nodes. It counts for maxTurnWait.
 	enqueuedAt, grantedAt time.Time
 	granted               chan struct{}
 	queue                 *searchQueue // Set while it has the turn.
@@ -88,11 +89,14 @@ type (
 
 // admitRequest waits for the turn of stageEntry, which lasts until release or waitForTurn. During a lasting overload, it refuses
 // at once if a search of service waits, so that the refusal costs no pin.
-func (s *searchQueues) admitRequest(ctx context.Context, tenant, service string) (_ context.Context, release func(), _ error) {
+func (s *searchQueues) admitRequest(
+	ctx context.Context, tenant, service string, receivedAt time.Time,
+) (_ context.Context, release func(), _ error) {
 	if err := s.checkWaitingSearches(tenant, service); err != nil {
 		return nil, nil, err
 	}
 	turn := s.newTurn(tenant, service)
+	turn.earlierWait = time.Since(receivedAt)
 	if err := turn.wait(ctx, stageEntry); err != nil {
 		return nil, nil, err
 	}
@@ -158,7 +162,7 @@ func (t *searchTurn) acquire(ctx context.Context, kind searchKind) error {
 	}
 	t.enqueuedAt, queue.waiting = time.Now(), append(queue.waiting, t)
 	for s.grantTurnsLocked(queue, false); slices.Contains(queue.waiting, t); s.grantTurnsLocked(queue, false) {
-		if ctx.Err() != nil || time.Since(t.enqueuedAt) >= maxTurnWait {
+		if ctx.Err() != nil || t.earlierWait+time.Since(t.enqueuedAt) >= maxTurnWait {
 			queue.waiting = slices.DeleteFunc(queue.waiting, func(other *searchTurn) bool { return other == t })
 			if ctx.Err() != nil {
 				return ctx.Err()

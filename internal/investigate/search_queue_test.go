@@ -64,7 +64,7 @@ func (c *simulatedCluster) startRequest(t *testing.T, kind requestKind, bucketDe
 func (c *simulatedCluster) runRequest(t *testing.T, kind requestKind, bucketDelay, cpuTime time.Duration) error {
 	const sliceDuration = 10 * time.Millisecond
 	startTime, durations := time.Now(), c.refusalDelays
-	ctx, releaseEntry, err := c.searches.admitRequest(t.Context(), "tenant", string(kind))
+	ctx, releaseEntry, err := c.searches.admitRequest(t.Context(), "tenant", string(kind), startTime)
 	if err == nil {
 		defer releaseEntry()
 		ctx, endTurn := c.searches.startTurn(ctx, "tenant", string(kind))
@@ -196,6 +196,20 @@ func TestBusyClusterRunsOnlyTheMinimumOfSearches(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestWaitAtTheEntryCountsEarlierAttempts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		searches := searchQueues{
+			getLoad: func() admission.ClusterLoad { return starvedLoad },
+			queues:  map[searchKind]*searchQueue{{"tenant", stageEntry}: {searchKind: searchKind{"tenant", stageEntry}, running: []*searchTurn{{}, {}}}},
+		}
+		receivedAt := time.Now().Add(-maxTurnWait / 2)
+		_, _, err := searches.admitRequest(t.Context(), "tenant", "", receivedAt)
+		if age := time.Since(receivedAt); age != maxTurnWait || !model.HasCode(err, model.CodeRateLimited) {
+			t.Errorf("error=%v at age=%s, expected a refusal at %s", err, age, maxTurnWait)
+		}
+	})
 }
 
 func TestCheapRequestsFarAboveTheCapacityStillFinish(t *testing.T) {

@@ -124,7 +124,7 @@ func (s *Service) coordinateInvestigation(
 		receivedAt = time.Now()
 		endStep(ctx, "wait")
 	}
-	ctx, releaseEntry, err := s.searches.admitRequest(ctx, tenant, request.Service)
+	ctx, releaseEntry, err := s.searches.admitRequest(ctx, tenant, request.Service, receivedAt)
 	if err != nil {
 		return nil, err
 	}

@@ -195,12 +195,12 @@ func (a assignment) findRank(partition Partition, node model.NodeID) int {
 // findOwner returns the first of listHealthyNodes, or the zero Peer. It skips avoidedNodeIDs only for a replica without
 // gaps, and a slow node only for one that is also current.
 func (a assignment) findOwner(partition Partition, avoidedNodeIDs ...model.NodeID) model.Peer {
-	minReadiness := replicaReady
-	if len(avoidedNodeIDs) > 0 {
-		minReadiness = replicaLagging
+	minReadiness, maxPenalty := replicaReady, avoidance.None
+	if len(avoidedNodeIDs) > 0 { // A node that was slow earlier can answer sooner than one that is slow now.
+		minReadiness, maxPenalty = replicaLagging, avoidance.Degraded
 	}
 	for _, node := range a.listNodesByLoad(partition) {
-		isAvoided := a.penalties[node.ID] != avoidance.None || slices.Contains(avoidedNodeIDs, node.ID)
+		isAvoided := a.penalties[node.ID] > maxPenalty || slices.Contains(avoidedNodeIDs, node.ID)
 		if !isAvoided && a.getReadiness(partition, node.ID) >= minReadiness {
 			return node
 		}

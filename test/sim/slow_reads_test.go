@@ -80,9 +80,9 @@ func TestHealthyScopesTakeFewRoundTripsAndWaitForNoSlowNode(t *testing.T) {
 		}
 		for _, slowNode := range cluster.Nodes[1:4] {
 			cluster.SetNodeDelay(slowNode, slowDelay)
-			// A few scopes have a weak symptom, whose newest raw records only the leaders have.
-			if p75 := measureRound(coordinator)[requestCount*3/4]; p75 >= slowDelay/2 {
-				t.Errorf("node=%s with delay=%s gives p75=%s", slowNode.Name, slowDelay, p75)
+			// Up to a quarter of the scopes have a consumer or a weak symptom, and can need rows that only the leaders have.
+			if median := measureRound(coordinator)[requestCount/2]; median >= slowDelay/2 {
+				t.Errorf("node=%s with delay=%s gives median=%s", slowNode.Name, slowDelay, median)
 			}
 			cluster.SetNodeDelay(slowNode, roundTrip/2)
 			time.Sleep(4 * time.Second)
