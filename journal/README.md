@@ -1,7 +1,7 @@
 # Design journal
 
 One entry per decision, with the options, their numbers and the failures. Entries describe the code of their day.
-[Status](status.md) has the state of the work on 0.6.0.
+[Status](status.md) has the state of the work on 0.7.0.
 
 ## Log, catalog and durability
 
@@ -28,6 +28,9 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Recovering a group without a majority](quorum-recovery.md)
 - [The bucket as a witness of old disks](outside-stamps.md)
 - [Writes before a restore](restore-gate.md)
+- [Adding shards to a running cluster](adding-shards.md)
+- [Only the previous release rolls](one-roll.md)
+- [Header-only followers](header-only-followers.md)
 
 ## Adoption
 
@@ -37,6 +40,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Loki's push API](loki-push.md)
 - [The Helm chart](kubernetes.md)
 - [Sign-in, audit and certificates](identity-and-audit.md)
+- [Erasure of stored values](erasure.md)
 
 ## Ingest and coverage
 
@@ -70,6 +74,19 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Catching up is no burst](catch-up.md)
 - [Gradual backpressure](gradual-backpressure.md)
 - [The memory of a refused burst](refused-burst-memory.md)
+- [Encoding rows once](encode-once.md)
+- [Only a batch's identity decides `duplicate`](identity-decides-duplicates.md)
+- [The oldest batch first](oldest-batch-first.md)
+- [Fewer requests, and stock senders at their leader](fewer-requests.md)
+- [The remaining cost of ingest in 0.7.0](ingest-cpu-0.7.0.md)
+
+## Slow and missing machines
+
+- [Slow nodes and cut links](slow-nodes.md)
+- [Slow and stalled disks](slow-disks.md)
+- [Placing by load and capacity](weighted-placement.md) ([superseded](one-load-signal.md))
+- [One load signal](one-load-signal.md)
+- [A zone outage at full size](zone-outage-at-full-size.md)
 
 ## Parts and tiers
 
@@ -85,6 +102,10 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Noticing a bucket that does not work](object-store-probes.md)
 - [Every merged part is written through to the bucket](write-through.md)
 - [Restore to one consistent point](restore-points.md)
+- [Blocks divided by time and by metric name](divided-blocks.md)
+- [Retention per signal, and stored bytes per service](retention-per-signal.md)
+- [Unlisted objects](unlisted-objects.md)
+- [Two files for a flush, and one download for an object](fewer-copies-and-downloads.md)
 
 ## Queries
 
@@ -102,6 +123,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Exporting records](export-slices.md)
 - [The web UI for on-call use](web-ui.md)
 - [Distinct series stay apart, and redundant Prometheus servers count once](distinct-and-redundant-series.md)
+- [Plans in steps of time](plans-in-steps.md)
 
 ## Investigations
 
@@ -113,7 +135,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Rollups through restarts, backfills and the loss of a machine](rollup-recovery.md)
 - [Raw reads that follow the incidents](shared-raw-reads.md) ([partly superseded](investigation-cost.md))
 - [The CPU cost of unshared investigations](investigation-cost.md) ([partly superseded](symptom-index.md))
-- [The symptom index](symptom-index.md)
+- [The symptom index](symptom-index.md) ([superseded](standing-analysis.md))
 - [Faults that were missed or merged](missed-faults.md)
 - [The investigation method](investigation-method.md) ([superseded](symptom-first.md))
 - [False causes in large fleets and short windows](false-causes.md) ([superseded](symptom-first.md))
@@ -127,14 +149,31 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [One scan with measured noise detects every family of symptoms](investigation-scan.md)
 - [Causes are chosen by competing hypotheses](competing-hypotheses.md)
 - [Rollups survive a zone](rollups-survive-a-zone.md)
-- [Overloaded investigations](investigation-overload.md)
+- [Overloaded investigations](investigation-overload.md) ([superseded](search-turns.md))
 - [`no_anomaly` rests on a measurement](measured-no-anomaly.md)
+- [Changes are found through the log templates, and weighed as triggers](change-triggers.md)
+- [How triggers were scored on unseen cases](held-out-triggers.md)
+- [False causes in healthy fleets](investigation-false-causes.md)
+- [The misses on public recordings, and the last vetoes](recorded-misses.md)
+- [Sharing the explanation of an incident](shared-explanations.md)
+- [Shared faults, and the telemetry of the blamed component](shared-faults-and-components.md)
+- [Sources of load, business failures and the chain](sources-of-load.md)
+- [The round trips of an investigation, and the nodes that they wait for](investigation-round-trips.md)
+- [One analysis for all requests](standing-analysis.md)
+- [Where the record of the standing analysis lives](analysis-publication.md)
+- [The two commits of an investigation](request-commits.md)
+- [No investigation waits for the slowest node](slow-nodes-in-investigations.md)
+- [Only expensive searches are limited, and by the queues of the workers](search-turns.md)
+- [Searches for a named symptom](named-symptoms.md)
+- [Partials before the cut](partials-before-the-cut.md)
+- [A returning node repairs first](repair-before-serving.md)
 
 ## Alerts and incidents
 
 - [Rule evaluation](rule-evaluation.md)
 - [Incidents](incidents.md)
 - [Episodes of incidents](incident-episodes.md)
+- [Alerts without a replay](alerts-without-replay.md)
 
 ## Tests and measurements
 
@@ -152,9 +191,14 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Where the time of the main job goes](where-the-time-goes.md)
 - [Evaluating investigations](accuracy-evaluation.md)
 - [Independent check for 0.5.0](independent-check-for-0.5.0.md)
+- [Faults at the full load](faults-at-full-load.md)
+- [Clusters in virtual time](virtual-time.md)
+- [A benchmark that shows where an investigation's time goes, on a bad day too](investigation-benchmark.md)
+- [The full-size runs of 0.7.0](full-size-runs.md)
 
 ## Bugs
 
+- [The promises that 0.4.0 weakened](weakened-promises.md)
 - [Tests that had been loosened](loosened-tests.md)
 - [Where the documents promised less than the brief](promises-and-documents.md)
 
