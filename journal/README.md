@@ -195,6 +195,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Clusters in virtual time](virtual-time.md)
 - [A benchmark that shows where an investigation's time goes, on a bad day too](investigation-benchmark.md)
 - [The full-size runs of 0.7.0](full-size-runs.md)
+- [Breaking header-only followers and projections](breaking-header-only-followers-and-projections.md)
 
 ## Bugs
 

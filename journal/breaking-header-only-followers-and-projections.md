@@ -37,7 +37,7 @@ Wrong guesses: a reverted disk cannot get headers in place of the payloads that 
 - `TestDamagedObjectIsRestoredBeforeAFileIsDropped` no longer corrupts the object before the move to the warm tier, which [checks only its size](fewer-copies-and-downloads.md).
 - `TestCachedEvidenceDoesNotOutlastAnUpgrade` is deleted, although the cache key still has the cluster version. No query rule differs between versions 6 and 7.
 - `TestLeaderHandsOverWhileItsDiskIsFull` no longer checks that the full node is not chosen again.
-- The mover's tests of parts from before 0.5.0 and 0.6.0 are deleted. Such data must still open, and no test checks that it then gets its object or third file.
+- The mover's tests of parts from before 0.5.0 and 0.6.0 are deleted. Such data must still open, and no test checks that it then gets its object or third file. The mover can no longer write those layouts. The same states of a part are tested after an outage of the bucket and after a lost node.
 
 ## Not tried
 
