@@ -93,8 +93,8 @@ func (a *assessment) assessStorage(inputs Inputs) {
 		a.addProblem(client.SeverityCritical, "object_omitted", failures.OmittedObjects,
 			"Objects that have returned after a resend, and whose records new snapshots omit: %s.",
 			"Unless all their records were resent, create the empty object "+failures.AcceptDuplicatesKey+
-				", and delete it once this problem has ended. Resent records can then exist twice: "+
-				"those without a time, or all if the log names a lost object of hashes that you have not restored.", &a.Readable)
+				", and delete it once this problem has ended. All their resent records then exist twice.",
+			&a.Readable)
 		if failures.IsRestoringObjects {
 			restoringNodes = append(restoringNodes, node.Name)
 		}

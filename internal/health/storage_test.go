@@ -2,6 +2,7 @@ package health
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,6 +48,15 @@ func TestDamagedCopiesAndObjectsDoNotCount(t *testing.T) {
 		if isSafe != testCase.isSafe || isReadable != testCase.isReadable || !slices.Equal(kinds, testCase.expectedKinds) {
 			t.Errorf("%+v: is_safe=%t, is_readable=%t, kinds=%v", testCase, isSafe, isReadable, kinds)
 		}
+	}
+}
+
+func TestRemedyOfAnOmittedObjectStatesThatAllResentRecordsDouble(t *testing.T) {
+	inputs := newHealthyInputs()
+	inputs.Failures = map[string]NodeFailures{"a": {Storage: StorageFailures{OmittedObjects: []string{"key"}}}}
+	problems := Assess(inputs).Problems
+	if len(problems) != 1 || !strings.HasSuffix(problems[0].Action, "All their resent records then exist twice.") {
+		t.Errorf("problems=%+v, expected one whose action states the duplicates without a condition", problems)
 	}
 }
 
