@@ -141,7 +141,7 @@ func (m *Mover) mergeAndStore(
 	limits := outputLimits{uploadDeadline: time.Now().Add(m.options.ColdWriteDuration), defersUploads: task.DefersUploads}
 	for _, entry := range task.Inputs {
 		if outputLevel = max(outputLevel, min(entry.Level, catalog.FinalLevel-2)+1); entry.IsImportedFlush() {
-			outputLevel = catalog.FinalLevel // A resend is compared with the parts of that level.
+			outputLevel = catalog.FinalLevel // That level marks the restored parts.
 		}
 		if entry.Kind == catalog.Rewritten {
 			limits.minTier = max(limits.minTier, entry.GetTier())
