@@ -84,12 +84,13 @@ func (c *reporter) sendHeartbeat(ctx context.Context, host *consensus.Host) {
 func (c *reporter) sendHeartbeats(ctx context.Context, host *consensus.Host) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
-	for spacing := time.Duration(0); ctx.Err() == nil; {
+	// A waiter requests a heartbeat after each one that lacks its report, so spacing must never be zero.
+	for spacing := minHeartbeatSpacing; ctx.Err() == nil; {
 		startedAt := time.Now()
 		c.sendHeartbeat(ctx, host)
 		select {
 		case <-ticker.C:
-			spacing = min(time.Duration(len(c.state.ListNodes()))*minHeartbeatSpacing, heartbeatInterval)
+			spacing = min(time.Duration(max(len(c.state.ListNodes()), 1))*minHeartbeatSpacing, heartbeatInterval)
 		case <-c.fence.requested:
 			_ = admission.Sleep(ctx, spacing-time.Since(startedAt)) // The loop's condition sees the end of ctx.
 		case <-ctx.Done():
