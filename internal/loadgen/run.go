@@ -60,6 +60,7 @@ type Runner struct {
 	isLive     atomic.Bool // Whether generation has had to wait for the clock.
 	// hasWaitedForBacklog is whether MaxBacklogBytes was reached since generation was last on time.
 	hasWaitedForBacklog atomic.Bool
+	compressors         sync.Pool
 	// delayedBatchCount is the part of the backlog that GenerateOptions.Lag still delays.
 	delayedBatchCount atomic.Int64
 	stopped           context.Context
@@ -84,6 +85,7 @@ func NewRunner(fleet *Fleet, options RunOptions) (*Runner, error) {
 		streams: make([][model.SignalCount]streamQueue, len(fleet.hosts)), probeRequests: make(chan freshnessProbe),
 		gatewayPipelines: newGatewayPipelines(options.GatewayCount),
 	}
+	r.compressors.New = newCompressor
 	r.stopped, r.stop = context.WithCancel(context.Background())
 	r.statistics.report.Start, r.statistics.report.End = model.Time(options.Times.Start),
 		model.Time(options.Times.Start)
@@ -100,16 +102,16 @@ type compressor struct {
 	buffer  []byte
 }
 
-var compressorPool = sync.Pool{New: func() any {
+func newCompressor() any {
 	// NewWriter fails only for invalid options.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
 		zstd.WithEncoderConcurrency(1))
 	return &compressor{encoder: encoder}
-}}
+}
 
-func compressPayload(payload []byte) []byte {
-	c := compressorPool.Get().(*compressor)
-	defer compressorPool.Put(c)
+func (r *Runner) compressPayload(payload []byte) []byte {
+	c := r.compressors.Get().(*compressor)
+	defer r.compressors.Put(c)
 	c.buffer = c.encoder.EncodeAll(payload, c.buffer[:0])
 	return bytes.Clone(c.buffer)
 }
@@ -165,10 +167,10 @@ func (r *Runner) getBacklogCost(batch *Batch) int64 {
 // reserveBacklog waits for space for batch, which sendRequest releases.
 func (r *Runner) reserveBacklog(ctx context.Context, batch *Batch) error {
 	if cost := r.getBacklogCost(batch); !r.backlog.TryAcquire(cost) {
-		r.hasWaitedForBacklog.Store(true)
 		if err := r.backlog.Acquire(ctx, cost); err != nil {
 			return err
 		}
+		r.hasWaitedForBacklog.Store(true) // A punctual tick during the wait would clear an earlier store.
 	}
 	r.statistics.recordEnqueued(batch)
 	if delay := time.Until(time.Unix(0, batch.SendTime)); delay > 0 {
@@ -182,7 +184,7 @@ func (r *Runner) enqueueBatch(ctx context.Context, senders *errgroup.Group, batc
 	if payload := batch.Payload; r.options.DisableCompression || len(payload) == 0 {
 		batch.Payload = bytes.Clone(payload)
 	} else {
-		batch.Payload = compressPayload(payload)
+		batch.Payload = r.compressPayload(payload)
 	}
 	// All streams close at one instant. In a live run that burst would dominate the latency quantiles.
 	if batch.Closed && r.isLive.Load() {
