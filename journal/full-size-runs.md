@@ -22,7 +22,40 @@ The senders started 85 s behind, by mistake. The cluster then took 8.0 million r
 **Question.** Do the repairs of run 1 hold: no missed cause, evidence without a queue, cheaper ticks? And what do 200 users and the senders see when a zone is cut off
 for 3 minutes, when one node has half of its processors, and when all nodes restart? One machine cannot lose a third of its cores and keep the rest saturated.
 
+**Result** (5dbeef50, seed 307; the hosts withheld 15%, and 25 to 58% from five nodes). Two mistakes limit it. One generator was up to 38 s late and was not replaced, which alone
+makes answers `inconclusive`. And the eight simulators' disks of 24 GB were full after 23 minutes, so **the run has no count**, and the node with half of its processors was not tried.
+
+- [The rounds](standing-analysis.md#measurements) took 0.7 to 1.8 s with warm caches. The flapping cause was gone, but a skipped tick made 45 answers of `first` wrong.
+- [Without a zone](zone-outage-at-full-size.md), senders stayed within 32 s, but up to 74% of the investigations were refused.
+- After a restart of all nodes, ingest reached 8.0 million records a second within 50 s. About 70% of the investigations were refused for the 2.5 minutes until the disks were full, because no tick finished.
+
 ## Run 3
 
 **Question.** What does 0.6.0 take on the machines of run 2, for ingest and for a round? Ratios between runs on other machines say little, because the host
 withholds 5 to 15% of the CPU time. Then, on the same machines: do ticks that are not cancelled end the refusals without a zone?
+
+**Result** (99f8e261 after ce2f2be7, seed 401). No generator was late, and the 5.7 billion records of the new build were counted exactly. Those of 0.6.0 were not counted.
+[Where the time goes](where-the-time-goes.md) has the rounds.
+
+| Ingest for 100 s, from 4.5 minutes after the start | 0.6.0 | 99f8e261, with its ticks | Ratio | Required |
+|---|---|---|---|---|
+| Busy cores of the machines | 56.4 | 52.7 | **0.93** | 0.80 |
+| Cores of the processes | 38.5 | 39.0 | 1.01 | |
+| Cores that the hosts withheld | 7.8 | 10.8 | | |
+| Payloads between nodes, MB/s | 1,522 | 915 | 0.60 | 0.60 |
+| All bytes that the nodes received, MB/s | 1,968 | 1,147 | 0.58 | |
+| Written to disks, MB/s | 1,927 | 1,282 | 0.67 | 0.70 |
+| Acknowledgement p99, median of the periods of 10 s, ms | 236 | 155 | 0.66 | 1.2 |
+
+**A zone was then cut off for 3 minutes, beside 200 users.** The refusals are fewer than in run 2, and end while the zone is still away, but the target is missed.
+
+| Period | Senders' largest lag | Requests | Refused | Lagging | Wrong | p99 of each 30 s |
+|---|---|---|---|---|---|---|
+| The minute before | 0.4 s | 1,159 | 0 | 0 | 0 | 1.1 s, and 2.9 s with those that the cut interrupted |
+| 2 minutes without the zone | 44 s | 2,406 | 600, up to 39% in 30 s | 326 | 0 | None: over 1% were refused |
+| The third minute | 39 s, and 1 to 3 s at its end | 1,202 | 0 | 117 | 0 | 5.3 and 1.5 s |
+| 90 s from the return | 39 s | 1,780 | 1 | 282 | 1 | 28, 23 and 12 s |
+| The next 3 minutes | 3 s | 3,617 | 0 | 0 | 0 | 1.8 to 3.9 s |
+
+Ticks finished without the zone, but took 12 to 20 s. The return still puts senders 39 s behind, so the reads of the log's catch-up were not its only cause.
+The restart of all nodes was not repeated.

@@ -1,74 +1,76 @@
 # Where the time of the main job goes
 
-**This is a fifth of the full size**, the most that one machine of 32 vCPUs holds; no cluster of machines was available. Each node has the load of one of the [24 at full size](../docs/scaling.md).
-A round of 200 investigations takes 1.5 to 12 s, which is 4 to 29 times the limit. The nodes compute for most of that time, so they need less work. Neither the tail nor waiting dominates.
+**At the full load, 200 investigations have a p99 of 1.0 to 1.4 s with their own windows. 0.6.0 took over 12 s on the same machines.** That is 7 to 9 times the limit, and misses the required 1 s.
+A warm round is now decided by its tail, which is the slowest machine. A first or cold round waits for scans of a new baseline. Neither lacks CPU time: a fifth of the cores is idle.
 
 ## Method
 
-One run of c1b3e1b0, on an otherwise idle AMD EPYC virtual machine. Five nodes have 4 vCPUs and 10 GiB each, and the generator and the object store share 12. They ingest 1.0 million records a second from 832 services with twelve incidents.
-The data is in memory (`tmpfs`) and the network is loopback, so **disks and links cost less than on separate machines**. The baseline is hot.
+[Run 3](full-size-runs.md#run-3), of 99f8e261 with seed 401: 24 nodes of 4 vCPUs and 16 GiB in three zones, 96 shards, seven generators and eight simulators of the object store.
+0.6.0 ran just before it, with the same machines, seed and load. Each build ran once. The hosts withheld 8 to 11% of the CPU time, and 50 to 67% from one node. Twelve incidents began about 65 s before the first round.
 
-    taskset -c 20-31 bench investigations --config CONFIG --nodes 5 --cores-per-node 4 --shards 20 --scale 0.208 --seed 92 \
-      --baseline-ages 1h --window 3m --start IN_170_SECONDS --warmup 0s --round-interval 4s --profile-dir DIRECTORY \
-      --cases first,idle,own,cold,alone,users,sustained --users-duration 30s --users-period 30s
+    bench load W --duration 19m30s --partition I/7 --max-backlog-bytes 10737418240
+    bench investigations W --external-load --warmup 0s --cases first,own,default,cold,mixed
+    W: --url URLS --scale 1 --seed 401 --baseline-ages 1h --start T --baseline-origin T+1h --window 3m --long-windows 3m
 
-A temporary change of `stepTimer.endStep`, which is not in the repository, logged each step of each request. `/proc/stat` was read every 50 ms, and the goroutines of one node every 250 ms.
-CPU profiles of each round's first 4 s divide the busy time into computing, socket calls and file calls.
+The benchmark prints the figures below from each answer's `Server-Timing` and the nodes' metrics.
 
-**The limit** is the time of a round if its requests shared all work. One fleet-wide request with empty caches examines every service and incident, and took a median of 5.5 CPU-s beyond ingest.
-Ingest takes 6.8 of the 20 cores, so that is 5.5 / 13.2 = 0.42 s. It assumes today's algorithms and ingest. A lower bound for any algorithm was not derived.
+**The limit is an estimate of 0.15 s:** two commits of 30 ms, four round trips of 5 ms, and 5 ms of CPU time for each request on the 15 to 20 cores beside ingest. It assumes that each incident was analyzed before.
 
-## Table
+## The rounds
 
-Times are seconds from the start of the round. A node has finished a step when its last request has. Of five nodes, the third is half, and the fifth is both 90% and the last, so the tail is measured in requests.
+| 200 requests | p99 of each round, s | Wrong | 0.6.0 | Wrong | Required; goal |
+|---|---|---|---|---|---|
+| `first` | 2.6 | **82** | 16.2 | 60 | 1; 0.3 |
+| `own` | 1.0, 1.2, 1.4 | 3, 0, 0 | Over 12.9 with 6 refusals, 12.4 | 31, 15 | 1; 0.3 |
+| `default` | 1.3, 0.94, 0.33 | 0 | 9.6, 5.7 | 0 | 1; 0.3 |
+| `cold`, with hot and warm baselines | 2.4, 2.1, 2.0 | 0 | Not run | | 1.5; 0.8 |
+| `mixed`, without a wide fault | 2.6, 1.3, 1.9 | 0 | Not run | | |
+| `symptoms` | 6.4, 4.2 | 0, 1 | Not run | | 3; 1 |
+| 2,000 users, two periods of 20 s | 1.2, 1.2 | 0 of 8,003 | Not run | | 1; 0.3 |
 
-| | `first` | `own`, round 1 | `own`, round 2 | `cold`, round 2 |
+**`first` and the first round of `own` have no p99 to a correct answer, in either build.** `first` has windows with about 30 s of the incidents. Both builds then join four faulty dependencies, which
+began in the same second, into one fault of the network. Projections repeated that mistake, and the next round, 5 s later, did not have it. Wide faults and baselines in object storage have not run at this size.
+
+## The steps
+
+Times are seconds from the start of the round. A node has finished a step when its last request has. Projections have the step *project*, and searches those from *screen* to *explain*.
+
+| | `first` | `own`, round 3 | `default`, round 2 | `cold`, round 2 |
 |---|---|---|---|---|
-| **The round; times the limit** | 7.9; 19 | 6.6; 16 | 1.5; 4 | 12.1; 29 |
-| Its CPU-s with ingest; those divided by 20 cores | 114; 5.7 | 106; 5.3 | 22; 1.1 | 173; 8.7 |
-| Requests finished: half, 90%, 99% | 4.1, 7.2, 7.8 | 4.0, 6.0, 6.3 | 0.5, 1.0, 1.4 | 6.0, 11.0, 11.9 |
-| The tail, from 90% to the last | 0.7 | 0.6 | 0.5 | 1.2 |
-| **Steps: half of the nodes, the last (median and p99 of a request)** | | | | |
-| Wait for the limit on analyses | 0.8, 1.7 (0.01, 1.3) | 5.8, 6.1 (2.8, 6.1) | 0.5, 1.1 (0.14, 1.0) | 10.0, 11.8 (0.8, 10.0) |
-| Pin | 0.9, 1.7 (0.02, 0.09) | 5.8, 6.1 (0.02, 0.18) | 0.5, 1.1 (0.01, 0.07) | 10.1, 11.8 (0.03, 0.21) |
-| Screen | 1.6, 2.7 (0.13, 1.2) | 5.9, 6.1 (0.03, 1.2) | 0.7, 1.1 (0.03, 0.36) | 10.6, 11.8 (0.23, 2.7) |
-| Coverage | 1.7, 2.7 (0.02, 0.10) | 5.9, 6.1 (0.01, 0.07) | 0.7, 1.2 (0.01, 0.04) | 10.6, 11.8 (0.03, 0.19) |
-| Detect | 5.5, 5.6 (0.25, 4.5) | 6.0, 6.3 (0.08, 2.1) | 1.1, 1.3 (0.05, 0.49) | 11.0, 11.9 (0.17, 4.4) |
-| Localize | 6.3, 7.0 (0.10, 1.5) | 6.1, 6.4 (0.03, 0.84) | 1.1, 1.3 (0.01, 0.20) | 11.1, 12.0 (0.07, 1.5) |
-| Explain | 7.7, 7.9 (0.55, 5.7) | 6.2, 6.6 (0.18, 2.5) | 1.2, 1.5 (0.07, 0.40) | 11.3, 12.1 (0.40, 3.3) |
-| Evidence | 7.8, 7.9 (0.00, 1.2) | 6.2, 6.6 (0.03, 0.64) | 1.2, 1.5 (0.01, 0.19) | 11.4, 12.1 (0.09, 1.8) |
-| Bounds, without a cause | 5.7, 6.6 (0.01, 1.5) | 4.3, 4.9 (0.00, 0.19) | 0.6, 0.7 (0.00, 0.06) | 6.7, 10.7 (0.00, 0.32) |
-| Store the report | 7.8, 7.9 (0.02, 0.09) | 6.2, 6.6 (0.01, 0.04) | 1.2, 1.5 (0.01, 0.03) | 11.4, 12.1 (0.02, 0.09) |
-| **The nodes' cores until 90%, in %** | | | | |
-| Computing | 66 | 72 | 71 | 66 |
-| Sending and receiving | 3 | 4 | 5 | 3 |
-| Files | 3 | 5 | 3 | 2 |
-| Withheld by the host | 22 | 1 | 0 | 24 |
-| Idle | 6 | 18 | 21 | 5 |
-| Goroutines of a node that wait for a CPU slot, a peer, a shared result, the limit | 96, 106, 27, 1 | 35, 46, 5, 16 | 28, 33, 2, 14 | 55, 46, 5, 13 |
+| **The round; times the limit** | 2.6; 17 | 1.4; 10 | 0.97; 6 | 2.2; 14 |
+| Requests finished: half, 90%, 99% | 1.06, 1.62, 2.58 | 0.19, 0.37, 1.39 | 0.17, 0.32, 0.94 | 1.12, 1.56, 2.14 |
+| The tail, from 90% to the last | 1.0 | 1.07 | 0.65 | 0.61 |
+| Projections, % | 58 | 60 | 68 | 62 |
+| Seconds in CPU slots | 22 | 5.0 | 2.5 | 18 |
+| **Nodes finished: half, 90%, last (median and p99 of a request)** | | | | |
+| Project | 1.57, 1.59, 2.13 (1.21, 1.58) | 0.19, 1.18, 1.36 (0.13, 1.18) | 0.15, 0.24, 0.75 (0.09, 0.24) | 1.50, 1.92, 2.13 (1.12, 2.11) |
+| Screen | 0.18, 0.49, 1.47 (0.13, 0.68) | 0.10, 0.53, 1.11 (0.06, 0.87) | 0.17, 0.31, 0.73 (0.11, 0.72) | 0.38, 0.48, 1.44 (0.16, 0.47) |
+| Coverage | 0.24, 0.53, 1.47 (0.02, 0.29) | 0.16, 0.53, 1.17 (0.02, 0.17) | 0.20, 0.31, 0.79 (0.01, 0.15) | 1.00, 1.38, 1.46 (0.55, 1.32) |
+| Detect | 0.48, 1.35, 1.47 (0.09, 1.15) | 0.19, 0.53, 1.30 (0.02, 0.68) | 0.26, 0.44, 0.93 (0.03, 0.32) | 1.07, 1.41, 1.49 (0.03, 0.44) |
+| Localize | 1.09, 1.46, 1.57 (0.00, 1.28) | 0.21, 0.58, 1.30 (0.00, 0.55) | 0.28, 0.53, 0.93 (0.00, 0.34) | 1.09, 1.46, 1.56 (0.00, 0.60) |
+| Explain | 1.09, 2.19, 2.35 (0.03, 1.23) | 0.21, 1.09, 1.31 (0.00, 0.87) | 0.28, 0.64, 0.93 (0.00, 0.34) | 1.09, 1.49, 1.63 (0.00, 0.12) |
+| The rest of the pin's commit | 1.58, 2.52, 2.57 (0.00, 0.31) | 0.30, 1.18, 1.36 (0.00, 0.16) | 0.28, 0.64, 0.93 (0.00, 0.03) | 1.51, 1.92, 2.13 (0.00, 1.27) |
+| Store the report | 1.60, 2.56, 2.61 (0.03, 0.22) | 0.31, 1.21, 1.39 (0.02, 0.11) | 0.28, 0.65, 0.96 (0.03, 0.41) | 1.53, 1.96, 2.15 (0.02, 0.12) |
+| **The nodes' cores, % (before the round)** | | | | |
+| Computing | 42 (33) | 37 (28) | 43 (32) | 44 (37) |
+| System calls, for sockets and files | 9 (8) | 9 (7) | 9 (8) | 9 (9) |
+| Outside the process, mostly the virtual network | 19 (15) | 17 (13) | 17 (15) | 19 (18) |
+| Waiting for disks | 1 | 1 | 1 | 1 |
+| Withheld by the host | 9 | 9 | 9 | 7 |
+| Idle | 19 (33) | 26 (41) | 21 (36) | 20 (26) |
 | **The last 20 requests** | | | | |
-| Fleet-wide ones, which are a fifth of all | 15 | 19 | 16 | 13 |
-| Their mean wait for the limit | 0.3 | 5.3 | 0.4 | 6.9 |
-| Why they were last | More work: detect 3.2, explain 2.3 | They waited for others | Both | They waited for others |
+| Searches among them | 8 | 13 | 14 | 2 |
+| Those that entered at the slowest node | Under 3 | 8 | 8 | 4 |
+| Why they were last | More work: new baselines, and faults that the record lacked | A slower machine | A slower machine | They waited for scans |
 
-The other rounds took 4.5 s (`own`), and 8.0 and 10.7 s (`cold`), while the host withheld 22 to 29%. No node failed, and the last 20 requests of each round were spread over four or five nodes.
-
-## Beyond 200 at once
-
-| 30 s of | Requests | Median, s | p99, s | Cores |
-|---|---|---|---|---|
-| 200 users, 10 s apart | 605 | 0.26 | 3.2 | 12.3 |
-| 1,000 users | 3,027 | 0.68 | 9.0 | 15.5 |
-
-None failed, senders stayed within a second, and the store had exactly the 474 million acknowledged live records. Backfill without requests reached about 1.5 to 3 times the live rate.
-
-**A fifth of the answers were wrong.** Every logged fleet-wide one [lacks one of the twelve causes](bugs/investigation-benchmark-wrong-answers.md). In `first`, a minute after the onset, 61 were wrong, and some scoped ones were `no_anomaly`.
+The last five of `own`, and of `default`, all entered at the node from which the host withheld two thirds. It gets a 24th of the requests, which is more than 1%.
 
 ## What stands in the way
 
-No speed work was done. In the order of the measurements:
-
-1. **Requests share little.** A round takes 11 to 90 CPU-s beyond ingest, against 5.5 for one request that sees everything. In the profiles, rollups, rows and CBOR are most of it.
-2. **Ingest takes 6.8 cores,** against a floor of 1.8 to 2.5 without replication.
-3. **Rounds differ fivefold.** Before round 1 of `own`, the nodes used 55% of their cores without requests, and before round 2, 20%. Merges are the likely cause, which was not checked.
-4. **The limit on analyses holds fleet-wide requests while a fifth of the cores are idle.** It is what keeps [overload](investigation-overload.md) from ending all answers. Removing that idle time would gain at most a fifth.
+1. **The node at which a request enters does its work, however slow it is.** Reads avoid a slow node, and requests do not. 90% of the nodes had finished these two warm rounds after 1.2 and 0.66 s.
+   Forwarding by a node that is behind or degraded has not been tried with the new load signal.
+2. **The first request for a baseline scans its rows, and asks every owner for totals.** That is the 1.1 to 1.2 s of *project* in `first` and `cold`.
+3. **Healthy scopes are searches**, of two round trips. About 15% of them also sample spans for a symptom at the level of the noise, and wait for the slowest leader.
+4. **A tick starts anew each time.** It takes 1.3 to 1.8 s on a healthy fleet, and 2.6 to 5.7 s with twelve incidents, on 1 to 3 cores. Without a zone it takes 12 to 20 s, and requests fall back to searches.
+5. **Named symptoms are searches,** and metrics and log bodies are scanned on all nodes.
+6. **Ingest keeps 53 of the 96 cores busy.** Its [profile is flat](ingest-cpu-0.7.0.md). The virtual network takes about 15 of them, and a round trip takes tens of milliseconds.

@@ -12,7 +12,7 @@ One of the seven generators lacked CPU time, and stayed about 35 s late from the
 | The next 2 minutes | Up to 28 s | 2,489 | 0 | 803 | 0 | 1.4 to 2.2 s |
 
 The p99 is that of all answers. From the cut on, no interval had a p99 to a correct answer, because over 1% were lagging. The refusals came from late ticks of the standing analysis, after which every request was a search.
-None of the changes below was measured on separate machines when this was written.
+[Run 3](full-size-runs.md#run-3) repeated the outage with the changes below. The lasting lag was gone, and the delay at the return was not.
 
 ## Late senders delayed the punctual ones
 
