@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -32,7 +33,8 @@ func runRandomFaults(t *testing.T, nodeCount, voterCount int) {
 	t.Parallel()
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runSimulation(t, func(t *testing.T) { runRandomFaultsOfSeed(t, seed, nodeCount, voterCount) })
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runRandomFaultsOfSeed(t, seed, nodeCount, voterCount) })
 		})
 	}
 }
