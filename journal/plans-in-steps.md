@@ -25,3 +25,5 @@ The metamorphic test of queries also runs with steps of a few parts, and require
 ## Measurements
 
 `bench catalog` has the 13 months of manifest files at the full load's count, and times the newest 100 lines of 15 minutes and of 13 months.
+**Those probes have not been measured.** One attempt found no catalog leader on a saturated machine, and another ended at a timeout of 125 s, during the import. A run needs about 400 s.
+Only the tests show that a limit ends the steps and that their memory is bounded.
