@@ -25,5 +25,5 @@ The metamorphic test of queries also runs with steps of a few parts, and require
 ## Measurements
 
 `bench catalog` has the 13 months of manifest files at the full load's count, and times the newest 100 lines of 15 minutes and of 13 months.
-**Those probes have not been measured.** One attempt found no catalog leader on a saturated machine, and another ended at a timeout of 125 s, during the import. A run needs about 400 s.
-Only the tests show that a limit ends the steps and that their memory is bounded.
+In one run of a9edded3 with `--nodes 3 --cores-per-node 8 --duration 20s`, on an idle machine, the medians were 2.6 and 4.8 ms, and the p99 27 and 31 ms. The catalog had 24 million files, and a node
+at most 4.0 GB. That ratio of 1.8 is of latencies, and the target of 2 is of CPU time. 0.6.0 was not run on this layout. A run takes about 7 minutes.

@@ -11,7 +11,7 @@ No issue is resolved. The one new cluster version is `Version070`; its formats c
 | Peak | Points 1 to 5, and the signals of 6 | Every row. Without a zone, 25% are refused for 2 minutes, and the lag is 44 s. `investigations_collapse_around_zone_outage` fails two checks, and `zone_outage_starves_some_senders` passed only once. Slow nodes and 72 nodes have not run. |
 | Write path | Points 1 and 2, and the reconnection of stock senders. Bytes between nodes are 0.60, disk writes 0.67, and the acknowledgement p99 0.66 of 0.6.0. | CPU time is 0.93, against 0.80. Combined requests were [measured and not built](fewer-requests.md). Point 4, and the comparison with peers. |
 | Cleanup | Points 1 to 4, with the deviations below | Points 5 and 6. Most process tests still run in real time. `internal` has grown by 8,000 lines. |
-| Retention | Point 1 | Its [measurement](plans-in-steps.md#measurements), points 2 to 5, and the benchmark's parts of a minute |
+| Retention | Point 1. The newest lines of 13 months take [1.8 times](plans-in-steps.md#measurements) as long as those of 15 minutes, in one run. | Points 2 to 5, and the benchmark's parts of a minute |
 | Response, Teams, Release | Nothing | |
 
 ## Next, by expected gain
