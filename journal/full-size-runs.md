@@ -59,3 +59,8 @@ withholds 5 to 15% of the CPU time. Then, on the same machines: do ticks that ar
 
 Ticks finished without the zone, but took 12 to 20 s. The return still puts senders 39 s behind, so the reads of the log's catch-up were not its only cause.
 The restart of all nodes was not repeated.
+
+## Run 4
+
+**Question.** What do the nodes do in the 90 s after a zone returns? Five nodes on one machine do not show that delay. And what do wide faults cost with 4,000 services, for which no figure exists?
+Two systems of the size of run 3 run side by side, one for each question.
