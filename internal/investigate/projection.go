@@ -202,12 +202,12 @@ func (p *projection) findHealthyBaseline(episode *analysis.Restriction) model.Ti
 func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searchReason, error) {
 	plans := p.planEpisodes()
 	var further furtherCauses
-	err := admission.CallAll(ctx, p.projectCoverage,
-		func(ctx context.Context) error { return p.readConfirmedEvidence(ctx, plans) },
-		func(ctx context.Context) (err error) {
+	err := admission.CallAll(ctx, timeRead("project_coverage", p.projectCoverage),
+		timeRead("project_evidence", func(ctx context.Context) error { return p.readConfirmedEvidence(ctx, plans) }),
+		timeRead("project_suspects", func(ctx context.Context) (err error) {
 			further, err = p.searchSuspects(ctx)
 			return err
-		})
+		}))
 	if err != nil {
 		return nil, "", err
 	}

@@ -68,6 +68,15 @@ func endStep(ctx context.Context, name string) {
 	})
 }
 
+// timeRead returns read, which then ends the step name. Of concurrent reads, each gets the time by which it has
+// outlasted the one before.
+func timeRead(name string, read func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		defer endStep(ctx, name)
+		return read(ctx)
+	}
+}
+
 // addStep records a wait that has just ended within the current step, which then omits it.
 func addStep(ctx context.Context, name string, duration time.Duration) {
 	updateStepTimer(ctx, func(timer *StepTimer) {
