@@ -141,6 +141,8 @@ func findReason(source, target *leaderState, isSaturated bool) TransferReason {
 		return ReasonBehind
 	case target.SettledTime < minSettleTime+time.Duration(target.Load.Busy*float64(settleTimePerBusy)):
 		return ""
+	case len(target.shards) == 0 && target.Load.IsBehind(): // It sustains no leadership, and would return this one.
+		return ""
 	case isBehind && evensShares: // No node has room, as without a zone.
 		return ReasonBehind
 	case isFairer && target.Load.HasRoom():

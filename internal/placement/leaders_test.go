@@ -210,11 +210,37 @@ func TestTransfersEndForAnyCoreCounts(t *testing.T) {
 		for index := range s.candidates {
 			s.candidates[index].CoreCount = rapid.IntRange(1, 64).Draw(t, "core_count")
 		}
-		s.run(10 * time.Minute)
-		if transferCount := s.run(10 * time.Minute); transferCount > 0 {
-			t.Fatalf("transfer_count=%d after 10 minutes, with leader_counts=%v", transferCount, s.countLeaderships())
-		}
+		s.expectTransfersToEnd(t)
 	})
+}
+
+// The small nodes have no capacity, so each shard brings the large one a backlog of many minutes.
+func TestTransfersEndAfterInheritedBacklogs(t *testing.T) {
+	for _, coreCounts := range [][]int{{1, 1, 5}, {1, 1, 7}, {1, 1, 1, 1, 12}} {
+		s := newLeaderSimulation(t, len(coreCounts))
+		for index, coreCount := range coreCounts {
+			s.candidates[index].CoreCount = coreCount
+		}
+		s.expectTransfersToEnd(t)
+	}
+}
+
+// expectTransfersToEnd permits transfers for 10 minutes, plus the time in which a node reduces a backlog, because it
+// takes no further leadership until then.
+func (s *leaderSimulation) expectTransfersToEnd(t rapid.TB) {
+	for remainingTime := 10 * time.Minute; remainingTime > 0 && s.elapsedTime < 48*time.Hour; {
+		previousLags := maps.Clone(s.lagSeconds)
+		s.run(stepDuration)
+		if !slices.ContainsFunc(s.shards, func(shard *catalog.Shard) bool {
+			return s.lagSeconds[shard.ID] < previousLags[shard.ID]
+		}) {
+			remainingTime -= stepDuration
+		}
+	}
+	if transferCount := s.run(10 * time.Minute); transferCount > 0 {
+		t.Fatalf("transfer_count=%d until elapsed_time=%s, with leader_counts=%v",
+			transferCount, s.elapsedTime, s.countLeaderships())
+	}
 }
 
 func TestSuccessorsOfANodeThatMustNotLeadAreSpread(t *testing.T) {
