@@ -52,6 +52,8 @@ type Load struct {
 	// Busy is the recent share of the processors that ran anything but background work, from 0 to 1. It counts wall time,
 	// so it also rises if the processors are slow, or shared with other processes or virtual machines.
 	Busy float64 `cbor:"6,keyasint,omitempty"`
+	// WakeupDelay is the recent measurement of the Cause SchedulerDelay. A request waits that long after each call.
+	WakeupDelay time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
 // IsBehind reports whether the node does not keep up with its writes. It then takes no work that can wait or move.

@@ -64,6 +64,7 @@ func (f *loadFilter) addSample(sample loadSample) (load Load) {
 			load.Cause, f.recoveredAt = cause, f.elapsedTime+recoveryDuration
 		}
 	}
+	load.WakeupDelay = time.Duration(f.averages[SchedulerDelay].value * float64(time.Second))
 	load.WasBehind = f.elapsedTime < f.recoveredAt
 	load.Busy = max(f.busy.addSample(f.elapsedTime, loadAveragingTime, sample.busy), 0)
 	return load

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -15,6 +16,7 @@ const (
 	maxPeerLoadAge = 5 * time.Second
 	// encodedFractionUnit is the resolution of the fractional fields of an encoded Load.
 	encodedFractionUnit = 0.01
+	encodedDelayUnit    = time.Millisecond
 )
 
 type receivedLoads struct {
@@ -22,12 +24,13 @@ type receivedLoads struct {
 	receivedAt time.Time
 }
 
-// EncodeLoads returns about 13 bytes for each node, because every response to a heartbeat has all of them.
+// EncodeLoads returns about 14 bytes for each node, because every response to a heartbeat has all of them.
 func EncodeLoads(loads map[model.NodeID]Load) (buffer []byte) {
 	countUnits := func(value float64) uint64 { return uint64(math.Round(value / encodedFractionUnit)) }
 	for id, load := range loads {
 		buffer = wire.AppendFlags(binary.LittleEndian.AppendUint64(buffer, uint64(id)), load.WasBehind)
-		buffer = wire.AppendUvarints(buffer, uint64(load.Cause), countUnits(load.Busy), countUnits(load.WaitingCount))
+		buffer = wire.AppendUvarints(buffer, uint64(load.Cause), countUnits(load.Busy), countUnits(load.WaitingCount),
+			uint64(load.WakeupDelay/encodedDelayUnit))
 	}
 	return buffer
 }
@@ -45,6 +48,7 @@ func (c *Controller) SetPeerLoads(encodedLoads []byte) {
 		load.Cause = Cause(reader.ReadUvarint())
 		load.Busy = float64(reader.ReadUvarint()) * encodedFractionUnit
 		load.WaitingCount = float64(reader.ReadUvarint()) * encodedFractionUnit
+		load.WakeupDelay = time.Duration(reader.ReadUvarint()) * encodedDelayUnit
 		loads[id] = load
 	}
 	if reader.Err() == nil {
@@ -73,6 +77,32 @@ func (c *Controller) ListReadLoads() map[model.NodeID]float64 {
 		}
 	}
 	return loads
+}
+
+// ListFasterNodes returns the nodes that would finish a request of this node sooner, including the round trip to them.
+// They are the faster half of the cluster, so that the forwarded requests overload none.
+func (c *Controller) ListFasterNodes() (ids []model.NodeID) {
+	// Healthy four-core machines have up to 3 ms at the full load. See journal/forwarding-from-slow-nodes.md.
+	const minOwnDelay, minDelayRatio = 4 * time.Millisecond, 2
+	ownDelay, loads := c.GetLoad().WakeupDelay, c.ListPeerLoads()
+	if ownDelay < minOwnDelay || len(loads) == 0 {
+		return nil
+	}
+	delays := make([]time.Duration, 0, len(loads))
+	for _, load := range loads {
+		delays = append(delays, load.WakeupDelay)
+	}
+	slices.Sort(delays)
+	medianDelay := delays[(len(delays)-1)/2]
+	if ownDelay < minDelayRatio*medianDelay {
+		return nil
+	}
+	for id, load := range loads {
+		if load.WakeupDelay <= medianDelay && !load.HasBacklog() && !load.IsBehind() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // GetPeerLoad returns the element of ListPeerLoads for any node, or the zero value.

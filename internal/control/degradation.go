@@ -142,6 +142,21 @@ func (c *Client) ChooseSubstitute() model.Peer {
 	return chooseRandomPeer(nodes)
 }
 
+// ChooseFasterNode returns a random healthy node of admission.Controller.ListFasterNodes, or the zero Peer.
+func (c *Client) ChooseFasterNode() model.Peer {
+	if c.state.GetClusterVersion() < model.Version070 { // Nodes of 0.6.0 report no delay.
+		return model.Peer{}
+	}
+	var nodes []*catalog.Node
+	for _, id := range c.options.Admission.ListFasterNodes() {
+		node := c.state.GetNode(id)
+		if id != c.Self().ID && node.GetPenalty(c.options.Transport.GetAvoidanceList()) == avoidance.None {
+			nodes = append(nodes, node)
+		}
+	}
+	return chooseRandomPeer(nodes)
+}
+
 func chooseRandomPeer(nodes []*catalog.Node) model.Peer {
 	if len(nodes) == 0 {
 		return model.Peer{}

@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,7 +23,16 @@ const (
 	coordinatorCheckInterval = 500 * time.Millisecond
 )
 
-// forwardedRequest is an investigation that a degraded node has received and authorized.
+// Coordinators chooses the node that runs an investigation instead of this one. The zero Peer is this node.
+type Coordinators interface {
+	// ChooseSubstitute returns a node while this one is degraded. A running investigation then starts again there.
+	ChooseSubstitute() model.Peer
+	// ChooseFasterNode returns a node while this one lacks CPU time. It applies only to new investigations, because
+	// a running one can be what takes that time.
+	ChooseFasterNode() model.Peer
+}
+
+// forwardedRequest is an investigation that another node has received and authorized.
 type forwardedRequest struct {
 	Tenant  string        `cbor:"1,keyasint"`
 	KeyID   auth.KeyID    `cbor:"2,keyasint"`           // The creator of the pin.
@@ -40,16 +50,17 @@ type forwardedResponse struct {
 // Investigate runs an investigation, stores it durably, and returns the JSON of its Result.
 func (s *Service) Investigate(ctx context.Context, tenant string, request Request) (json.RawMessage, error) {
 	receivedAt := time.Now()
-	if s.chooseCoordinator == nil {
+	if s.coordinators == nil {
 		return s.coordinateInvestigation(ctx, tenant, request, receivedAt)
 	}
-	if s.chooseCoordinator().ID == 0 {
+	coordinator := cmp.Or(s.coordinators.ChooseSubstitute(), s.coordinators.ChooseFasterNode())
+	if coordinator.ID == 0 {
 		localContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go func() {
 			// A second attempt would wait for MaxWait again.
 			for request.MaxWait == "" && admission.Sleep(localContext, coordinatorCheckInterval) == nil {
-				if s.chooseCoordinator().ID != 0 {
+				if s.coordinators.ChooseSubstitute().ID != 0 {
 					cancel()
 				}
 			}
@@ -58,8 +69,9 @@ func (s *Service) Investigate(ctx context.Context, tenant string, request Reques
 		if err == nil || localContext.Err() == nil || ctx.Err() != nil {
 			return result, err
 		}
+		coordinator = s.coordinators.ChooseSubstitute()
 	}
-	if coordinator := s.chooseCoordinator(); coordinator.ID != 0 {
+	if coordinator.ID != 0 {
 		result, err := s.callCoordinator(ctx, coordinator, tenant, request, receivedAt)
 		if !errors.Is(err, errCallFailed) {
 			return result, err
@@ -78,6 +90,8 @@ func (s *Service) callCoordinator(
 	if err != nil {
 		return nil, err
 	}
+	ctx, call := admission.Start(ctx, admission.Investigation, tenant) // The call does not wait behind copies of files.
+	defer call.Finish()
 	response, err := rpc.Invoke[forwardedRequest, forwardedResponse](ctx, s.Transport, coordinator, rpc.Bulk,
 		forwardMethod, forwardedRequest{tenant, auth.GetKeyID(ctx), encodedRequest, time.Since(receivedAt)})
 	switch {

@@ -34,12 +34,11 @@ type Snapshots interface {
 
 // ServiceOptions configures a Service.
 type ServiceOptions struct {
-	Engine    *Engine
-	NodeName  string
-	Snapshots Snapshots
-	Clock     *model.ClusterClock // Optional.
-	// ChooseCoordinator returns the node that runs an investigation instead of this one, or the zero Peer. Optional.
-	ChooseCoordinator func() model.Peer
+	Engine       *Engine
+	NodeName     string
+	Snapshots    Snapshots
+	Clock        *model.ClusterClock // Optional.
+	Coordinators Coordinators        // Optional.
 	// GetLoad is admission.Controller.GetClusterLoad. Default: that of an idle cluster.
 	GetLoad func() admission.ClusterLoad
 	// IsAnalysisOverdue is analysisstore.Store.IsOverdue. Optional.
@@ -61,7 +60,7 @@ type Service struct {
 
 	durations, stepDurations *prometheus.HistogramVec
 
-	chooseCoordinator func() model.Peer // Can be nil.
+	coordinators Coordinators // Can be nil.
 }
 
 // NewService returns a Service.
@@ -79,8 +78,8 @@ func NewService(options ServiceOptions) *Service {
 	}
 	service := &Service{
 		Engine: options.Engine, snapshots: options.Snapshots, nodeName: options.NodeName,
-		stepDurations:     newStepDurations(options.Registerer),
-		chooseCoordinator: options.ChooseCoordinator,
+		stepDurations: newStepDurations(options.Registerer),
+		coordinators:  options.Coordinators,
 		Results: &resultstore.Store{
 			Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write, Clock: options.Clock,
 		},

@@ -159,7 +159,7 @@ func (n *node) createServices() error {
 	}
 	n.investigations = investigate.NewService(investigate.ServiceOptions{
 		Snapshots: n.control, Write: reports.Write, Clock: n.control.Clock(), Registerer: n.registry,
-		ChooseCoordinator: n.control.ChooseSubstitute, GetLoad: n.admission.GetClusterLoad, NodeName: n.options.Name,
+		Coordinators: n.control, GetLoad: n.admission.GetClusterLoad, NodeName: n.options.Name,
 		IsAnalysisOverdue: n.analyses.IsOverdue,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
 			Queries: n.queries, GetCoverage: n.coverage.GetOwnCoverage, ListStalledTraces: n.coverage.ListStalledTraces,
