@@ -1,4 +1,4 @@
-# Two files for a flush, and one download for an object
+# Two files for a flush, and two downloads for an object
 
 **Problem.** A flush had three files, although the log had its rows: 290 MB/s between 24 nodes, for parts that are merged within a minute. Each object was downloaded three times: after its upload, at the move to warm,
 and before its last file was dropped.
@@ -25,8 +25,10 @@ Two cases were missing from the first design:
 
 ## Objects
 
-S3 checks `Content-MD5` before it accepts an upload, and the ETag of an object without SSE-KMS or SSE-C is its MD5. So an upload beside files reads back one byte, and compares the ETag and the size.
-With any other ETag, or without a file, it downloads the object. A move that keeps a file looks up the size. The download before the last file goes is unchanged.
+A move that keeps a file looks up the object's size. The downloads after the upload, and before the last file goes, are unchanged.
+
+**Undone: trusting the ETag.** In e6a19454, an upload beside files read back one byte if the ETag was its MD5. That is the column *One download* below: half of the bucket's bytes while no part is warm,
+and 2 to 4% of the modelled CPU time. But the fault model then had to trust what the bucket had confirmed, and not only what it had returned, and no promise may get weaker. The ratios of run 3 include that gain.
 
 The price: silent corruption inside the bucket is found by the scrub or at that last move, and no longer at the move to warm. The first lookup ignored a response whose body was cut off,
 and so dropped a file during an outage. An existing test found that.

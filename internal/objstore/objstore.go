@@ -32,7 +32,6 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"net"
@@ -128,41 +127,10 @@ func (c *Client) Put(ctx context.Context, key string, data []byte) error {
 	return c.Verify(ctx, key, int64(len(data)), xxh3.Hash(data))
 }
 
-// PutWithDigest is Put for nonempty data, but reads back only the last byte if the ETag of that response is the MD5 of
-// data. The store has then computed the digest of what it has stored. Any other ETag, as of an object under SSE-KMS,
-// proves nothing, so the whole object is read.
-func (c *Client) PutWithDigest(ctx context.Context, key string, data []byte) error {
-	target, digest, isConfirmed := c.getEndpoint(key), md5.Sum(data), false
-	if err := c.uploadWithDigest(ctx, key, data, digest); err != nil {
-		return err
-	}
-	var options minio.GetObjectOptions
-	_ = options.SetRange(int64(len(data)-1), int64(len(data)-1)) // The range is valid.
-	err := c.retry(ctx, target, "verify", key, 0, func(ctx context.Context) error {
-		body, response, header, err := target.core.GetObject(ctx, target.bucket, target.prefix+key, options)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = body.Close() }()
-		suffix, err := io.ReadAll(io.LimitReader(body, 2))
-		isConfirmed = strings.EqualFold(response.ETag, hex.EncodeToString(digest[:])) &&
-			header.Get("Content-Range") == fmt.Sprintf("bytes %d-%[1]d/%d", len(data)-1, len(data)) &&
-			bytes.Equal(suffix, data[len(data)-1:])
-		return err
-	})
-	if err != nil || isConfirmed {
-		return err
-	}
-	return c.Verify(ctx, key, int64(len(data)), xxh3.Hash(data))
-}
-
+// upload sends Content-MD5, which every S3 server supports and which satisfies buckets with Object Lock.
+// Nothing relies on the ETag, which is no MD5 of an encrypted object.
 func (c *Client) upload(ctx context.Context, key string, data []byte) error {
-	return c.uploadWithDigest(ctx, key, data, md5.Sum(data))
-}
-
-// uploadWithDigest sends Content-MD5, which every S3 server supports and which satisfies buckets with Object Lock.
-func (c *Client) uploadWithDigest(ctx context.Context, key string, data []byte, digest [md5.Size]byte) error {
-	target, size := c.getEndpoint(key), int64(len(data))
+	target, size, digest := c.getEndpoint(key), int64(len(data)), md5.Sum(data)
 	return c.retry(ctx, target, "put", key, size, func(ctx context.Context) error {
 		body := &requestBody{reader: bytes.NewReader(data)}
 		defer body.detach()

@@ -93,7 +93,7 @@ func (s *Store) put(ctx context.Context, file part.File, request placer.Request)
 		}
 		s.Logger.Warn("storing a part in the cold tier instead", "tier", tier, "error", err)
 	}
-	return s.putObject(ctx, file, s.Bucket.WriteObject)
+	return s.putObject(ctx, file)
 }
 
 // putThrough writes the object and the files of a merge output concurrently.
@@ -103,14 +103,10 @@ func (s *Store) putThrough(
 	var objects, files []catalog.Location
 	var uploadError, err error
 	var upload sync.WaitGroup
-	writeObject := s.Bucket.WriteObjectBesideFiles
-	if tier == model.Cold {
-		writeObject = s.Bucket.WriteObject
-	}
 	upload.Go(func() {
 		uploadContext, cancel := context.WithTimeout(ctx, uploadTimeout)
 		defer cancel()
-		objects, uploadError = s.putObject(uploadContext, file, writeObject)
+		objects, uploadError = s.putObject(uploadContext, file)
 		if uploadContext.Err() != nil && ctx.Err() == nil {
 			s.Bucket.RecordSlowUpload()
 		}
@@ -121,9 +117,6 @@ func (s *Store) putThrough(
 		})
 	}
 	upload.Wait()
-	if tier != model.Cold && err == nil && uploadError == nil && len(files) == 0 { // The object is the only copy.
-		err = s.Bucket.Client.Verify(ctx, bucket.GetObjectKey(objects[0].Copy), int64(len(file.Data)), file.Checksum)
-	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		s.Abandon(ctx, append(files, objects...))
 		return nil, err
@@ -135,11 +128,9 @@ func (s *Store) putThrough(
 	return append(files, objects...), nil
 }
 
-func (s *Store) putObject(
-	ctx context.Context, file part.File, write func(ctx context.Context, key string, data []byte) error,
-) ([]catalog.Location, error) {
+func (s *Store) putObject(ctx context.Context, file part.File) ([]catalog.Location, error) {
 	locations, _, err := s.CreateCopies(ctx, bucket.ObjectTargets, func(location catalog.Location) error {
-		return write(ctx, bucket.GetObjectKey(location.Copy), file.Data)
+		return s.WriteCopy(ctx, location, file.Data, file.Checksum)
 	})
 	return locations, err
 }

@@ -103,19 +103,9 @@ var ObjectTargets = []catalog.Location{{Tier: model.Cold}}
 
 // WriteObject returns once the object has been read back from the cluster's location.
 func (b *Bucket) WriteObject(ctx context.Context, key string, data []byte) error {
-	return b.runUpload(ctx, func() error { return b.Client.Put(ctx, key, data) })
-}
-
-// WriteObjectBesideFiles is WriteObject for a part that also has files. It accepts the store's digest in place of a
-// download, because the object is read before the last file is dropped.
-func (b *Bucket) WriteObjectBesideFiles(ctx context.Context, key string, data []byte) error {
-	return b.runUpload(ctx, func() error { return b.Client.PutWithDigest(ctx, key, data) })
-}
-
-func (b *Bucket) runUpload(ctx context.Context, upload func() error) error {
 	err := b.ConfirmLocation(ctx, true)
 	if err == nil {
-		err = upload()
+		err = b.Client.Put(ctx, key, data)
 	}
 	if err == nil {
 		b.uploadRetryTime.Store(nil)

@@ -250,14 +250,15 @@ func TestDamagedObjectIsRestoredBeforeAFileIsDropped(t *testing.T) {
 			c.createRewrittenParts(1)
 			c.waitForAllParts("the part is uploaded", hasFinalCopies)
 			for _, tier := range []model.Tier{model.Warm, model.Cold} {
-				if name != "corrupt" || tier == model.Cold { // A move that keeps a file checks only the object's size.
+				if c.isObjectIntact(c.listLiveParts()[0]) {
 					requireSuccess(t, damage(c.getObjectPath(c.listLiveParts()[0])))
 				}
 				c.advanceTime(8 * day)
 				c.waitForAllParts("the part is in the next tier", func(entry *catalog.Part) bool {
 					return entry.GetTier() == tier && hasFinalCopies(entry)
 				})
-				if !c.isObjectIntact(c.listLiveParts()[0]) {
+				// A move that keeps a file checks only the object's size.
+				if !c.isObjectIntact(c.listLiveParts()[0]) && (name != "corrupt" || tier == model.Cold) {
 					t.Fatalf("the part has reached tier=%s with a damaged object", tier)
 				}
 			}
