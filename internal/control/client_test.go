@@ -208,4 +208,10 @@ func TestLeaderHandsOverWhileItsDiskIsFull(t *testing.T) {
 		}) &&
 			state.GetNode(firstLeader.Self().ID).Disk.IsFull()
 	})
+	if canLead(state.GetNode(firstLeader.Self().ID)) {
+		t.Errorf("node=%s, whose disk is full, can get the leadership back", firstLeader.Self().ID)
+	}
+
+	firstLeader.isDiskFull.Store(false)
+	waitUntil(t, "the node can lead again", func() bool { return canLead(state.GetNode(firstLeader.Self().ID)) })
 }
