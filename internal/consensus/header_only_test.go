@@ -243,6 +243,29 @@ func TestStalledHoldersAreReplaced(t *testing.T) {
 	})
 }
 
+func TestFollowerThatCatchesUpIsNoHolder(t *testing.T) {
+	c, entry := startGroupWithHolders(t, 5)
+	var isHolder bool
+	c.waitUntil("a leader has holders, and has sampled the commit", func() bool {
+		leader, _ := c.findLeader(testGroup)
+		return leader != nil && leader.checkReplica(func(r *replica) bool {
+			if r.holders == nil || r.recentCommits[0] < entry.index {
+				return false
+			}
+			holder := r.holders[0]
+			remote := r.remotes[holder]
+			remote.followerState = followerState{matchIndex: 1}
+			r.rankedVoters = []model.NodeID{remote.peer.ID}
+			r.chooseHolders()
+			isHolder = slices.Contains(r.holders, holder)
+			return true
+		})
+	})
+	if isHolder {
+		t.Error("a follower with match_index=1 and no latency is a holder")
+	}
+}
+
 // overwriteData changes a byte of the last occurrence of data in the files of a stopped node.
 func (n *testNode) overwriteData(data []byte) {
 	names, _ := n.disk.ListFiles()

@@ -121,7 +121,9 @@ func (r *replica) chooseHolders() {
 	ranks := map[uint64]int{}
 	for _, replicaID := range followers {
 		remote := r.remotes[replicaID]
-		if remote.getLatency(now) > slowLatencyFactor*commitLatency+slowLatencyMargin {
+		// A follower that catches up acknowledges each append quickly, and as a holder would get its whole backlog.
+		if remote.getLatency(now) > slowLatencyFactor*commitLatency+slowLatencyMargin ||
+			remote.matchIndex < r.recentCommits[0] {
 			remote.slowUntilTick = tickCount + slowFollowerTicks
 		}
 		if ranks[replicaID] = slices.Index(r.rankedVoters, remote.peer.ID); ranks[replicaID] < 0 {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -216,5 +217,43 @@ func TestFlushGetsAThirdFileIfItsMergeIsNotDueSoon(t *testing.T) {
 		}) {
 			t.Error("no replica has compacted its log")
 		}
+	})
+}
+
+func TestZoneReturnsWithASnapshotInsteadOfTheFlushedEntries(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := &flushedCluster{t: t, Cluster: simtest.Start(t, simtest.Options{
+			ShardCount: 1, Zones: []string{"a", "b", "c"},
+			Config: "tiers: {merge_delay: 100s}\ncluster: {flush_interval: 2s}\n",
+		})}
+		c.WaitUntilHealthy()
+		time.Sleep(time.Second) // The leader reports its voters.
+		c.flushBatch()
+		zoneNodes := c.ListZoneNodes("a")
+		for _, member := range zoneNodes {
+			member.Kill()
+		}
+		for range 45 * time.Second / flushTime {
+			c.flushBatch()
+		}
+		for _, member := range zoneNodes {
+			member.Start()
+		}
+		c.WaitUntilHealthy()
+		for _, member := range zoneNodes {
+			waittest.WaitForSuccess(t, 5*time.Second, func() error {
+				log, err := os.ReadFile(member.LogFile)
+				if err == nil && !regexp.MustCompile(`received a snapshot.* group=1 `).Match(log) {
+					err = fmt.Errorf("node=%s has received no snapshot of the shard", member.Name)
+				}
+				return err
+			})
+		}
+		c.expectRows("", c.batchCount)
+		// The objects and the remaining files replace the log.
+		for _, member := range c.ListZoneNodes("b") {
+			member.DestroyDisk()
+		}
+		c.expectRows("", c.batchCount)
 	})
 }

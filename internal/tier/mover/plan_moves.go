@@ -31,6 +31,7 @@ const (
 func (p *pass) planMoves() {
 	p.rebalanceBudget.replenish(p.startTime, p.options.RebalanceBytesPerSecond)
 	p.uploadBudget.replenish(p.startTime, uploadBytesPerNodeSecond*int64(len(p.placement.Nodes)))
+	p.logReleases = p.buildLogReleasePolicy()
 	var diskParts []*catalog.Part
 	// The manifest is more current than the UsedBytes that nodes report, and omits the garbage that is about to be
 	// deleted.
@@ -153,14 +154,14 @@ func (p *pass) newRequest(entry *catalog.Part, tier model.Tier, maxLoad float64)
 }
 
 // planRequiredMove replaces the files of a part that are on draining nodes, too many, or in the wrong tier. It replaces
-// those on lost nodes only if the part has no usable object.
+// those on lost nodes only if the part has no usable object, and is no logged flush that is about to get one.
 func (p *pass) planRequiredMove(entry *catalog.Part) {
 	files, tier, hasObject := p.classifyFiles(entry), entry.GetTier(), p.hasUsableObject(entry)
 	policy := p.policy
 	policy.NowNanos -= int64(p.getAgeJitter(entry))
 	var cause reason
 	switch requiredTier := p.getRequiredTier(entry, policy); {
-	case !hasObject && files.durableCount < placer.MinFileCount:
+	case !hasObject && files.durableCount < placer.MinFileCount && p.chooseLogRelease(entry) != releaseByUpload:
 		cause = reasonRepair
 	case files.drainingCount > 0:
 		cause = reasonDrain

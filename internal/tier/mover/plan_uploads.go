@@ -20,29 +20,15 @@ const (
 	uploadProbePolls  = 10
 	// An older part, or any while the cluster catches up, gets its third file within Options.RebalanceBytesPerSecond.
 	maxUrgentThirdFileAge = time.Hour
-	// maxLogRetention limits the time for which a log takes the place of a third file, and thereby the size of the log.
-	maxLogRetention = 2 * time.Minute
 )
-
-// canAwaitMergeInLog reports whether entry is a logged flush whose merge is due within maxLogRetention, and not overdue.
-// An erasure waits for the truncation of the logs.
-func (p *pass) canAwaitMergeInLog(entry *catalog.Part, hasRunningErasure bool) bool {
-	delay := p.options.MergeDelay
-	return entry.IsInLog && entry.IsLive() && delay < maxLogRetention && !hasRunningErasure &&
-		p.leaseTime-entry.CreatedAt < min(overdueMergeDelays*delay, maxLogRetention)
-}
 
 // planThirdFiles gives the parts without an object a third file, from the newest. It leaves a part to its upload while
 // uploads succeed, or else an upgrade would copy all parts.
 func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
 	unplacedCount, isBusy, isSpare := 0, p.isCatchingUp(), p.thirdFilePolicy == bucket.SpareThirdFile
-	canUpload := p.bucket.IsWriteThrough() && p.uploadFailure.count == 0
-	hasRunningErasure := slices.ContainsFunc(p.Catalog.State().ListErasures(), func(erasure catalog.Erasure) bool {
-		return erasure.IsRunning()
-	})
 	for _, entry := range slices.Backward(diskParts) {
-		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && canUpload) ||
-			p.canAwaitMergeInLog(entry, hasRunningErasure) {
+		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && p.logReleases.canUpload) ||
+			p.chooseLogRelease(entry) != releaseByFiles {
 			continue
 		}
 		files, cause := p.classifyFiles(entry), reasonRepair
@@ -70,7 +56,8 @@ func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
 	}
 }
 
-// planUploads adds the missing objects, from the part that was committed last. Those of the restore point come first,
+// planUploads first adds the objects of logged flushes, from the oldest, because a log is truncated from its start. It
+// then adds the other missing objects, from the part that was committed last. Those of the restore point come first,
 // because no backup lists the others yet.
 func (p *pass) planUploads(diskParts []*catalog.Part) {
 	if !p.bucket.IsWriteThrough() {
@@ -80,6 +67,7 @@ func (p *pass) planUploads(diskParts []*catalog.Part) {
 	uploadsFlushes := point.HasWaited(catalog.FlushUploadDelay, p.leaseTime)
 	// A running merge usually commits first, with the objects of its outputs, and the upload of its inputs then fails.
 	awaitsMerges := !point.HasWaited(catalog.FlushUploadDelay*3/2, p.leaseTime) && !p.isCatchingUp()
+	var loggedFlushes []*catalog.Part
 	for _, entry := range slices.Backward(diskParts) {
 		// A batch index needs its object no sooner than the rows of its flush, and its shard often merges it before.
 		// The object also repairs one that lacks a required file.
@@ -87,11 +75,14 @@ func (p *pass) planUploads(diskParts []*catalog.Part) {
 			p.leaseTime-entry.CreatedAt < min(p.options.MergeDelay, catalog.FlushUploadDelay) &&
 			(p.thirdFilePolicy != bucket.RequiredThirdFile || p.classifyFiles(entry).durableCount >= catalog.MaxFileCount)
 		isBeingReplaced := awaitsMerges && p.running[partKey{id: entry.ID}] != nil
-		if entry.AwaitsUpload() && !isNewIndex || uploadsFlushes && point.AwaitsObject(entry) && !isBeingReplaced {
+		if p.chooseLogRelease(entry) == releaseByUpload && !isBeingReplaced {
+			loggedFlushes = append(loggedFlushes, entry)
+		} else if entry.AwaitsUpload() && !isNewIndex || uploadsFlushes && point.AwaitsObject(entry) && !isBeingReplaced {
 			partsBySide[point.Includes(entry)] = append(partsBySide[point.Includes(entry)], entry)
 		}
 	}
-	for _, entry := range slices.Concat(partsBySide[true], partsBySide[false]) {
+	slices.Reverse(loggedFlushes)
+	for _, entry := range slices.Concat(loggedFlushes, partsBySide[true], partsBySide[false]) {
 		p.backlogBytes[reasonUpload] += entry.SizeBytes
 		if !p.canStartUpload() {
 			continue

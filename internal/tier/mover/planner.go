@@ -199,6 +199,7 @@ type pass struct {
 	maxFlushAge     time.Duration // See computeMaxFlushAge.
 	isBucketMissing bool          // See Mover.IsBucketMissing.
 	thirdFilePolicy bucket.ThirdFilePolicy
+	logReleases     logReleasePolicy // Set by planMoves.
 }
 
 // newPassLocked needs parts that were listed under p.mutex. A job leaves p.running only after its commit is in the local
