@@ -28,6 +28,7 @@ type options struct {
 	caseID, url                         string
 	inputPath, outputPath, baselinePath string
 	workerCount                         int
+	tickDuration                        time.Duration
 	isByFamily, listsFailures           bool
 }
 
@@ -38,6 +39,8 @@ func main() {
 	flag.Uint64Var(&o.FirstSeed, "seed", 1, "first seed")
 	flag.Uint64Var(&o.SeedCount, "seeds", 3, "number of cases of each generated family")
 	flag.IntVar(&o.AddedServiceCount, "added-services", 0, "add this many healthy services to each generated case")
+	flag.DurationVar(&o.Age, "age", 15*time.Second, "time from the onset to the request in the suites young and young-fleet")
+	flag.DurationVar(&o.tickDuration, "ticks", 0, "count the episodes of all ticks in this last part of each case")
 	flag.StringVar(&o.DataDirectory, "data", "", "directory of the recordings")
 	flag.StringVar(&o.caseID, "case", "", "print the label and the report of the case with this ID")
 	flag.StringVar(&o.url, "url", "", "URL of a cluster without API keys; default: run the engine in this process")
@@ -57,6 +60,9 @@ func main() {
 }
 
 func run(ctx context.Context, o options) (err error) {
+	if o.tickDuration > 0 {
+		return countEpisodes(ctx, o, os.Stdout)
+	}
 	var baseline []score.Result
 	if o.baselinePath != "" {
 		if baseline, err = score.ReadResults(o.baselinePath); err != nil {

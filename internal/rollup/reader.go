@@ -51,11 +51,23 @@ type Reader struct {
 	queries *query.Engine
 	store   *Store // Nil without a cluster.
 	scans   *cache.Cache[scanKey, map[string][]summary.Piece]
+	// preloaded, if not nil, has the buckets of all rows, in every table but summary.Metrics.
+	preloaded scanResult
 }
 
 // NewMemoryReader returns a Reader that derives every summary from the rows of queries, without a cluster.
 func NewMemoryReader(queries *query.Engine) *Reader {
 	return newReader(queries, 256<<20)
+}
+
+// Preload derives all buckets of times once, so that the later reads of a memory Reader scan no rows. Those must all be
+// of the rows of snapshot, and none may be concurrent with Preload.
+func (r *Reader) Preload(ctx context.Context, snapshot catalog.Snapshot, times model.TimeRange) (err error) {
+	r.preloaded, err = r.scanRows(ctx, snapshot, rowScan{
+		Tables: summary.AllTables &^ summary.Metrics, Times: summary.AlignTimes(times, summary.BucketNanos),
+		StepNanos: summary.BucketNanos, Partitions: ListPartitions(),
+	})
+	return err
 }
 
 func newReader(queries *query.Engine, cacheBytes int64) *Reader {

@@ -96,6 +96,9 @@ type scanKey struct {
 
 // scanRows returns the pieces of each service that has a selected row. Concurrent reads of one gap share the scan.
 func (r *Reader) scanRows(ctx context.Context, snapshot catalog.Snapshot, scan rowScan) (scanResult, error) {
+	if r.preloaded != nil && scan.Tables != summary.Metrics {
+		return r.preloaded, nil
+	}
 	key := scanKey{tenant: snapshot.Tenant, scan: xxh3.Hash128(wire.Marshal(scan))}
 	if snapshot.Epoch != nil {
 		key.epoch = snapshot.Epoch.Number

@@ -79,6 +79,7 @@ func (f Family) Generate(seed uint64, now time.Time, variant Variant) (*store.In
 		}
 		s.Describe("affected=%d", output.AffectedCount)
 		input := &store.Input{Batches: output.Batches, Now: end, Request: s.buildRequest(end)}
+		input.BatchInterval = time.Duration(s.Telemetry.BatchInterval * float64(time.Second))
 		addedCount := max(0, f.ServiceCount-maxServersPerGraph-1) + variant.AddedServiceCount
 		if err := s.addHealthyGraphs(input, addedCount, exportRandom); err != nil {
 			return nil, score.Label{}, err
@@ -211,6 +212,9 @@ func (s *Scenario) addHealthyGraphs(input *store.Input, serviceCount int, export
 		graph.Fleet = sim.DrawFleet(random, random, fmt.Sprintf("unit%d-", index+1), servicesPerGraph-1, s.Duration)
 		graph.Entry, graph.Telemetry = graph.Services[0], s.Telemetry
 		graph.setDemand(min(0.5, 4.0*servicesPerGraph/float64(serviceCount)))
+		if s.addedGraphRate > 0 {
+			graph.SetRate(s.addedGraphRate * random.DrawLogNormal(1))
+		}
 		graph.addConfounders()
 		output, err := graph.Run(input.Now, exportRandom)
 		if err != nil {
@@ -224,9 +228,10 @@ func (s *Scenario) addHealthyGraphs(input *store.Input, serviceCount int, export
 func (s *Scenario) setWatermarks(input *store.Input) {
 	input.Watermarks = map[store.Stream]time.Time{}
 	for _, batch := range input.Batches {
-		input.Watermarks[batch.Stream] = input.Now
+		watermark := input.Now.Add(-input.BatchInterval)
+		input.Watermarks[batch.Stream] = watermark
 		if index := slices.IndexFunc(s.Services, func(c *sim.Service) bool { return c.Name == batch.Service }); index >= 0 {
-			input.Watermarks[batch.Stream] = subtractSeconds(input.Now, s.Services[index].TelemetryLag)
+			input.Watermarks[batch.Stream] = subtractSeconds(watermark, s.Services[index].TelemetryLag)
 		}
 	}
 }

@@ -37,6 +37,8 @@ type Scenario struct {
 	Symptom    client.NamedSymptom
 
 	isRejected, isGradual bool
+	// addedGraphRate, if positive, is the median requests per second of the added healthy call graphs.
+	addedGraphRate float64
 	// reservedServices have been drawn, so that no other fault or rollout changes them.
 	reservedServices []*sim.Service
 }

@@ -67,7 +67,9 @@ func (f *Fleet) Run(end time.Time, exportRandom *Random) (Output, error) {
 	}
 	s.runUntil(f.Duration)
 	for _, instance := range instances {
-		s.flushRecords(instance)
+		if f.Telemetry.BatchInterval == 0 {
+			s.flushRecords(instance)
+		}
 	}
 	return s.output, s.err
 }
@@ -85,6 +87,10 @@ func (s *simulator) startInstance(instance *Instance, exportRandom *Random) {
 					s.startTrace(request), func(int) {})
 			}
 		})
+	}
+	if interval := s.Telemetry.BatchInterval; interval > 0 {
+		start := s.Duration - batchedDuration + interval*exportRandom.Float64()
+		s.scheduleEvery(Interval{start, Forever}, interval, func() { s.flushRecords(instance) })
 	}
 	if service.TelemetryLag > 0 {
 		s.scheduleAfter(s.Duration-service.TelemetryLag, func() {

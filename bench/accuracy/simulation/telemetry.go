@@ -34,9 +34,12 @@ type Telemetry struct {
 	Metrics          *MetricNames // Nil disables metrics.
 	ExportInterval   float64
 	HasClientMetrics bool
+
+	// BatchInterval, if positive, is the time between the batches of an instance in the last batchedDuration.
+	BatchInterval float64
 }
 
-const recordsPerBatch = 4000
+const recordsPerBatch, batchedDuration = 4000, 2 * Minute
 
 // recordBuffers holds the unsent records of an instance.
 type recordBuffers struct {
@@ -113,8 +116,11 @@ func (s *simulator) flushRecords(instance *Instance) {
 		if recordCount > 0 {
 			payload, err := marshal()
 			s.err = cmp.Or(s.err, err)
-			s.output.Batches = append(s.output.Batches,
-				store.Batch{Stream: store.Stream{Service: instance.Service.Name, Signal: signal}, Payload: payload})
+			batch := store.Batch{Stream: store.Stream{Service: instance.Service.Name, Signal: signal}, Payload: payload}
+			if s.Telemetry.BatchInterval > 0 {
+				batch.ArrivalTime = s.getTimestamp(s.now).AsTime()
+			}
+			s.output.Batches = append(s.output.Batches, batch)
 		}
 	}
 	appendBatch(model.Traces, b.spans.Len(),

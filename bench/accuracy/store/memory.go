@@ -28,6 +28,7 @@ const memoryTenant = "accuracy"
 type Memory struct {
 	Engine   *investigate.Engine
 	Snapshot catalog.Snapshot
+	input    *Input
 }
 
 // LoadMemory decodes the batches of input.
@@ -53,6 +54,7 @@ func LoadMemory(input *Input) (*Memory, error) {
 	}
 	queries := querytest.NewEngine(blocks)
 	return &Memory{
+		input: input,
 		Engine: investigate.NewEngine(investigate.EngineOptions{
 			Queries: queries, Rollups: rollup.NewMemoryReader(queries), GetCoverage: input.getCoverage,
 		}),
@@ -77,7 +79,10 @@ func (i *Input) getCoverage(
 			Service: stream.Service, Signal: stream.Signal, Complete: end == window.End, Status: coverage.StatusCovered,
 			CoveredThrough: end, DeliveredThrough: end,
 		}
-		if !entry.Complete {
+		if !entry.Complete && i.Now.Sub(watermark) <= i.BatchInterval {
+			entry.Status, entry.TimelyCount = coverage.StatusNotYetDue, 1
+			entry.CoveredWithoutStops, entry.DeliveredWithoutStops = end, end
+		} else if !entry.Complete {
 			entry.Status, entry.LaggingCount = coverage.StatusLagging, 1
 			entry.Lagging = []coverage.SourceProgress{{Source: stream.Service, Watermark: end}}
 		}
@@ -92,6 +97,9 @@ func (i *Input) getCoverage(
 // RunAnalyzer gives the snapshot the record that it would have in a cluster, which is one tick old. It runs only as
 // many of the earlier ticks as cover window, up to a few.
 func (m *Memory) RunAnalyzer(ctx context.Context, window client.Window) error {
+	if m.input.BatchInterval > 0 {
+		return m.runLiveTick(ctx)
+	}
 	const recordAge, tickSpacing, maxEarlierTickCount = 10 * time.Second, 4 * time.Minute, 3
 	lastSeal, earlierTickCount := time.Unix(0, m.Snapshot.Epoch.SealedAt).Add(-recordAge), time.Duration(0)
 	if !window.IsZero() {
@@ -107,10 +115,14 @@ func (m *Memory) RunAnalyzer(ctx context.Context, window client.Window) error {
 			return err
 		}
 	}
+	m.setRecord(record)
+	return nil
+}
+
+func (m *Memory) setRecord(record *analysis.Record) {
 	m.Engine.LoadRecord = func(context.Context, catalog.Snapshot) (*analysis.Record, bool, error) {
 		return record, record != nil, nil
 	}
-	return nil
 }
 
 // runTick returns the record of snapshot after its encoding, or nil.

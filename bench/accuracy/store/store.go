@@ -14,6 +14,8 @@ type Batch struct {
 	Stream
 	Format  otlp.Format
 	Payload []byte
+	// ArrivalTime, if not zero, is the time before which no snapshot has the batch.
+	ArrivalTime time.Time
 }
 
 // Stream is the records of one service and signal. Batches that mix services have no Service.
@@ -29,4 +31,7 @@ type Input struct {
 	Watermarks map[Stream]time.Time
 	Now        time.Time // Of the snapshot.
 	Request    client.InvestigationRequest
+	// BatchInterval, if positive, is the time for which senders hold their records. The ticks of the standing analysis
+	// then see only the batches that have arrived, and follow the schedule of a cluster.
+	BatchInterval time.Duration
 }

@@ -37,8 +37,9 @@ var replayCauses = map[string][]score.Expected{
 	"card_declines":   {{Locations: []string{"payments", "acquirer", "acquirer.test"}, Kinds: []string{"attribute", "dependency"}}},
 }
 
-// listReplays investigates each recording at three times after its onset, both fleet-wide and for the alerting service.
-func (o Options) listReplays() (cases []Case, _ error) {
+// listReplays investigates each recording at each of ages after its onset, both fleet-wide and for the alerting
+// service. batchInterval is that of the store.Input.
+func (o Options) listReplays(batchInterval time.Duration, ages ...time.Duration) (cases []Case, _ error) {
 	err := filepath.WalkDir(o.DataDirectory, func(path string, _ fs.DirEntry, err error) error {
 		fields := replayNamePattern.FindStringSubmatch(filepath.Base(path))
 		if err != nil || fields == nil {
@@ -49,12 +50,13 @@ func (o Options) listReplays() (cases []Case, _ error) {
 		if scenario == "consumer_lag" {
 			alertingService = "notifier"
 		}
-		for _, delaySeconds := range []int64{60, 120, 300} {
+		for _, age := range ages {
+			delaySeconds := int64(age.Seconds())
 			for _, service := range []string{"", alertingService} {
 				cases = append(cases, Case{
 					Family: scenario, ID: fmt.Sprintf("%s-%ds-%s", filepath.Base(filepath.Dir(path)), delaySeconds, cmp.Or(service, "tenant")),
 					Load: func() (*store.Input, score.Label, error) {
-						input := &store.Input{Now: time.Unix(onsetSeconds+delaySeconds, 0)}
+						input := &store.Input{Now: time.Unix(onsetSeconds+delaySeconds, 0), BatchInterval: batchInterval}
 						input.Request.Service = service
 						return input, score.Label{Causes: replayCauses[scenario]}, loadRequests(path, input)
 					},
@@ -83,7 +85,7 @@ func loadRequests(path string, input *store.Input) error {
 		} else if err != nil {
 			return fmt.Errorf("parse path=%s: %w", path, err)
 		}
-		batch := store.Batch{Payload: buffer.Next(int(length))}
+		batch := store.Batch{Payload: buffer.Next(int(length)), ArrivalTime: time.Unix(0, receiveTime)}
 		var isOTLP bool
 		if batch.Signal, isOTLP = signals[requestPath]; !isOTLP {
 			batch.Signal, batch.Format = model.Metrics, otlp.FormatRemoteWrite1

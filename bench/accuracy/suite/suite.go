@@ -27,6 +27,8 @@ type Options struct {
 	DataDirectory        string // Of the suites that use recordings.
 	// AddedServiceCount is the number of healthy services beside those of each generated case.
 	AddedServiceCount int
+	// Age is the time from the onset to the request in the suites of young faults.
+	Age time.Duration
 	// IsLive makes generated data end when it is loaded, as a cluster needs, instead of at a fixed time.
 	IsLive bool
 }
@@ -71,6 +73,7 @@ func List(options Options) (cases []Case, _ error) {
 var Names = []string{
 	"families", "triggers", "null", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
 	"shortened", "injected", "loadgen", "cluster", "sources", "heldout-faults", "heldout-triggers", "heldout-null",
+	"young", "young-fleet", "quiet",
 }
 
 func (o Options) listSuite(name string) ([]Case, error) {
@@ -98,7 +101,13 @@ func (o Options) listSuite(name string) ([]Case, error) {
 	case "shortened":
 		return o.listShortened()
 	case "fleet":
-		return o.listReplays()
+		return o.listReplays(0, time.Minute, 2*time.Minute, 5*time.Minute)
+	case "young-fleet":
+		return o.listReplays(5*time.Second, o.Age)
+	case "young":
+		return o.listGenerated(family.ListYoung(o.Age.Seconds())), nil
+	case "quiet":
+		return o.listGenerated(family.Quiet), nil
 	case "injected":
 		return o.listInjected()
 	case "loadgen":
