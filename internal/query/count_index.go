@@ -62,6 +62,7 @@ type Count struct {
 	IsRejected  bool
 	SpanKind    int64
 	RecordCount int64
+	CellIndex   int // For a caller that has chosen the cells.
 }
 
 // SetCountIndex makes queries with at least minRowCount rows use index. It must precede the first query.

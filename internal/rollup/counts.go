@@ -28,23 +28,11 @@ func (s *Store) VisitCounts(
 	ctx context.Context, snapshot catalog.Snapshot, countRequest query.CountRequest,
 	visit func(string, []query.Count) error,
 ) ([]model.TimeRange, error) {
-	needsLogLevels := countRequest.Field == query.CountByLevel
-	if countRequest.StepNanos%summary.BucketNanos != 0 || needsLogLevels && addLogLevels(0, snapshot.Epoch) == 0 {
+	if countRequest.StepNanos%summary.BucketNanos != 0 ||
+		countRequest.Field == query.CountByLevel && addLogLevels(0, snapshot.Epoch) == 0 {
 		return nil, query.ErrNotIndexed
 	}
-	tables := [...]summary.Tables{
-		query.CountByStatus: summary.Activity, query.CountByHost: summary.Instances,
-		query.CountByTemplate: summary.Templates, query.CountByLevel: summary.Activity,
-		query.CountByOutcome: summary.Operations,
-	}
-	request := Request{Services: countRequest.Services, Tables: tables[countRequest.Field], needsLogLevels: needsLogLevels}
-	request.Signals = []model.Signal{countRequest.Signal}
-	if countRequest.Signal == model.Metrics { // For the points that rules have recorded.
-		request.Tables, request.needsLogLevels = request.Tables|summary.Activity, true
-	}
-	if len(request.Services) == 0 {
-		request.Partitions = ListPartitions()
-	}
+	request := selectCountTables(&countRequest)
 	// A layer can have a gap that a coarser one lacks, and the edges of the first answer need finer layers.
 	wholeTimes, lastBucket, stepNanos := alignCountRequest(&countRequest)
 	indexedTimes := segment.NewTimeSet(wholeTimes, lastBucket)
@@ -71,18 +59,47 @@ func (s *Store) VisitCounts(
 	}
 	omittedTimes := segment.NewTimeSet(countRequest.Times).Subtract(segment.NewTimeSet(coveredRanges...))
 	return omittedTimes, s.Visit(ctx, snapshot, request, func(decodedSummary *summary.Summary) error {
-		list := listCounts
-		if needsLogLevels {
-			list = listLevelCounts
-		} else if countRequest.Field == query.CountByOutcome {
-			list = listOutcomeCounts
-		}
-		counts, err := list(decodedSummary, request.Grids, &countRequest)
+		counts, err := listCounts(decodedSummary, request.Grids, &countRequest)
 		if err != nil || len(counts) == 0 {
 			return err
 		}
 		return visit(decodedSummary.Service, counts)
 	})
+}
+
+// VisitCellCounts is Visit for the counts of request in the cells of grids, which replace its times and step. It also
+// reads extraTables. isCounted is false for a service whose tables do not determine the counts.
+func (r *Reader) VisitCellCounts(
+	ctx context.Context, snapshot catalog.Snapshot, request query.CountRequest, grids summary.Grids,
+	extraTables summary.Tables, visit func(_ *summary.Summary, counts []query.Count, isCounted bool),
+) error {
+	read := selectCountTables(&request)
+	read.Grids, read.Tables, request.Times = grids, read.Tables|extraTables, model.AllTime
+	return r.Visit(ctx, snapshot, read, func(decodedSummary *summary.Summary) error {
+		counts, err := listCounts(decodedSummary, grids, &request)
+		visit(decodedSummary, counts, err == nil)
+		return nil
+	})
+}
+
+// selectCountTables returns the Request, without its Grids, whose summaries have the counts of countRequest.
+func selectCountTables(countRequest *query.CountRequest) Request {
+	tables := [...]summary.Tables{
+		query.CountByStatus: summary.Activity, query.CountByHost: summary.Instances,
+		query.CountByTemplate: summary.Templates, query.CountByLevel: summary.Activity,
+		query.CountByOutcome: summary.Operations,
+	}
+	request := Request{
+		Services: countRequest.Services, Tables: tables[countRequest.Field], Signals: []model.Signal{countRequest.Signal},
+		needsLogLevels: countRequest.Field == query.CountByLevel,
+	}
+	if countRequest.Signal == model.Metrics { // For the points that rules have recorded.
+		request.Tables, request.needsLogLevels = request.Tables|summary.Activity, true
+	}
+	if len(request.Services) == 0 {
+		request.Partitions = ListPartitions()
+	}
+	return request
 }
 
 // getInnerTimes returns the range of the cells of stepNanos that times contains.
@@ -123,15 +140,21 @@ func clipGrids(grids summary.Grids, times model.TimeRange) (clippedGrids summary
 	return clippedGrids
 }
 
+// listCounts returns the counts of request, or query.ErrNotIndexed.
 func listCounts(
 	decodedSummary *summary.Summary, grids summary.Grids, request *query.CountRequest,
 ) (counts []query.Count, err error) {
+	if request.Field == query.CountByLevel {
+		return listLevelCounts(decodedSummary, grids, request)
+	} else if request.Field == query.CountByOutcome {
+		return listOutcomeCounts(decodedSummary, grids)
+	}
 	signal := request.Signal
 	addCount := func(cellIndex int, value string, isError bool, recordCount int64) {
 		if recordCount > 0 {
 			timeNanos := grids.GetCellTimes(cellIndex).Start
 			counts = append(counts, query.Count{TimeNanos: timeNanos, Value: value, IsError: isError,
-				RecordCount: recordCount})
+				RecordCount: recordCount, CellIndex: cellIndex})
 		}
 	}
 	for index, cell := range decodedSummary.Activity {
@@ -171,7 +194,7 @@ func listCounts(
 	return counts, nil
 }
 
-func listOutcomeCounts(decodedSummary *summary.Summary, grids summary.Grids, _ *query.CountRequest) (counts []query.Count, _ error) {
+func listOutcomeCounts(decodedSummary *summary.Summary, grids summary.Grids) (counts []query.Count, _ error) {
 	for _, operation := range decodedSummary.Operations {
 		// The first and the last value also stand for invalid kinds, and the first for those of an overflow.
 		if operation.Kind <= semconv.KindUnspecified || operation.Kind > semconv.KindConsumer {
@@ -183,7 +206,7 @@ func listOutcomeCounts(decodedSummary *summary.Summary, grids summary.Grids, _ *
 				{RecordCount: cell.FailureCount, IsError: true}, {RecordCount: cell.RejectionCount, IsRejected: true},
 			} {
 				if count.RecordCount > 0 {
-					count.TimeNanos, count.SpanKind = grids.GetCellTimes(index).Start, operation.Kind
+					count.TimeNanos, count.SpanKind, count.CellIndex = grids.GetCellTimes(index).Start, operation.Kind, index
 					counts = append(counts, count)
 				}
 			}

@@ -49,9 +49,11 @@ func listLevelCounts(
 		if level.IsRecordedPoints {
 			continue
 		}
-		addCount := func(timeNanos, recordCount int64) {
+		addCount := func(cellIndex int, timeNanos, recordCount int64) {
 			if recordCount > 0 && request.Times.Contains(timeNanos) {
-				counts = append(counts, query.Count{TimeNanos: timeNanos, Value: level.Name, RecordCount: recordCount})
+				counts = append(counts, query.Count{
+					TimeNanos: timeNanos, Value: level.Name, RecordCount: recordCount, CellIndex: cellIndex,
+				})
 			}
 		}
 		for index, cell := range level.Cells {
@@ -59,8 +61,8 @@ func listLevelCounts(
 			if request.SeparatesStepStarts {
 				startCount = cell.GetStartCount(times.End - times.Start)
 			}
-			addCount(times.Start, startCount)
-			addCount(times.Start+1, cell.Count-startCount)
+			addCount(index, times.Start, startCount)
+			addCount(index, times.Start+1, cell.Count-startCount)
 			uncountedCount -= cell.Count
 		}
 	}

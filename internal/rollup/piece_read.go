@@ -81,8 +81,9 @@ type pieceRead struct {
 }
 
 func (p *pieceRead) readAnywhere(ctx context.Context, scopes []scope) (err error) {
-	if p.store == nil {
-		return p.readWithRows(ctx, scopes)
+	hasStoredLayer := func(cells layerRange) bool { return cells.Layers&segment.StoredLayers != 0 }
+	if p.store == nil || p.needsRows() && !slices.ContainsFunc(p.ranges, hasStoredLayer) {
+		return p.readWithRows(ctx, scopes) // One scan serves the services of all owners.
 	}
 	var local []scope
 	if !p.needsRows() {

@@ -12,6 +12,8 @@ const LevelsPerOctave = 16
 const (
 	SlowOctaveCount = 15
 	firstSlowOctave = 13
+	// MinSlowNanos and MaxSlowNanos are the starts of the first and the last of those octaves.
+	MinSlowNanos, MaxSlowNanos = 1000 << firstSlowOctave, 1000 << (firstSlowOctave + SlowOctaveCount - 1)
 )
 
 // mantissaLevels maps the 8 bits after the leading 1 of a number to the fractional part of its logarithm.
