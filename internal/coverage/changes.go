@@ -142,6 +142,7 @@ type changeLog struct {
 	tenant                string
 	tableIndex, lastIndex uint64 // A range can end at any index between them.
 	spillIndex            uint64
+	hasTableStreams       bool
 	sources               map[string]*declaringSource
 	changes               [factPartition + 1][]byte
 	offsets               []changeOffset
@@ -149,6 +150,7 @@ type changeLog struct {
 	tableBytes            int64               // The size before the first entry.
 	tableStates           []declaration       // At tableIndex, of the streams of all sources.
 	declaredStreams       []declaredStream
+	undeclared            undeclaredSenders
 
 	pendingMutex sync.Mutex // Guards the following fields. Reads of old and of recent epochs share the log of a flush.
 	// replayedStates is tableStates after the first replayedCount updates.
@@ -201,9 +203,12 @@ func newChangeLog(tenant string, table *shard.Table) *changeLog {
 			entries = append(entries, entry{index: stream.LastIndex, stream: stream})
 			if stream.IsDeclared {
 				declaredCount++
+			} else if !stream.IsClosed {
+				l.undeclared.addBatch(table.Index, key.Signal, stream.ReceiveTime)
 			}
 		}
 	}
+	l.hasTableStreams = len(entries) > 0
 	l.sources = make(map[string]*declaringSource, declaredCount/model.SignalCount)
 	for _, isDeclared := range [...]bool{true, false} {
 		for index := range entries {
@@ -420,7 +425,7 @@ func (l *changeLog) appendBatch(header *shard.Header) bool {
 		return false
 	}
 	if owner == nil {
-		l.appendOrigins(header.Stream.Signal, header.Origins, "")
+		l.appendUndeclaredBatch(header)
 		return true
 	}
 	index := slices.IndexFunc(owner.streams, func(stream *shard.Stream) bool {
@@ -434,7 +439,7 @@ func (l *changeLog) appendBatch(header *shard.Header) bool {
 		return false
 	}
 	if !stream.IsDeclared {
-		l.appendOrigins(header.Stream.Signal, header.Origins, "")
+		l.appendUndeclaredBatch(header)
 		return true
 	}
 	owner.streams[index] = stream.Advance(header)
@@ -443,8 +448,14 @@ func (l *changeLog) appendBatch(header *shard.Header) bool {
 	return true
 }
 
+func (l *changeLog) appendUndeclaredBatch(header *shard.Header) {
+	l.appendOrigins(header.Stream.Signal, header.Origins, "")
+	l.undeclared.addBatch(header.Index, header.Stream.Signal, header.ReceiveTime)
+}
+
 // getChanges returns what logRange adds to a partition. Later calls of appendHeaders do not modify the result.
-func (l *changeLog) getChanges(partition int, logRange model.LogRange) []byte {
+func (l *changeLog) getChanges(key partitionKey, logRange model.LogRange) []byte {
+	partition := key.Partition
 	if logRange.After != 0 && l.spillIndex > logRange.After {
 		return []byte{changeSpill}
 	}
@@ -458,7 +469,8 @@ func (l *changeLog) getChanges(partition int, logRange model.LogRange) []byte {
 	starts, ends := findEnds(logRange.After), findEnds(logRange.Through)
 	changes := slices.Clip(l.changes[partition][starts[partition]:ends[partition]])
 	changes = append(changes, l.changes[factPartition][starts[factPartition]:ends[factPartition]]...)
-	return l.appendPendingTimes(l.appendUpdates(slices.Clip(changes), partition, logRange), logRange.Shard, logRange.Through)
+	changes = l.appendUpdates(slices.Clip(changes), partition, logRange)
+	return l.appendPendingTimes(changes, logRange.Shard, pendingKey{logRange.Through, key.CountsUndeclared})
 }
 
 func (l *changeLog) getSizeBytes() int64 {

@@ -126,12 +126,12 @@ func TestChangesHaveOneDeclarationForEachCut(t *testing.T) {
 	if !log.appendHeaders(shard.History{Headers: headers}, serviceCount+batchCount) {
 		t.Fatal("appendHeaders() = false, expected true")
 	}
-	tableBytes := len(log.getChanges(0, model.LogRange{Through: serviceCount}))
+	tableBytes := len(log.getChanges(partitionKey{}, model.LogRange{Through: serviceCount}))
 	if sizeBytes := log.getSizeBytes(); sizeBytes > 2*log.tableBytes {
 		t.Errorf("size_bytes=%d after batch_count=%d, expected about %d", sizeBytes, batchCount, log.tableBytes)
 	}
 	for _, through := range []uint64{serviceCount + 1, serviceCount + batchCount} {
-		changes, view := log.getChanges(0, model.LogRange{After: serviceCount, Through: through}), &partitionView{}
+		changes, view := log.getChanges(partitionKey{}, model.LogRange{After: serviceCount, Through: through}), &partitionView{}
 		if err := view.applyChanges([][]byte{changes}, math.MaxInt); err != nil || len(changes) != tableBytes {
 			t.Fatalf("through=%d has error=%v and size_bytes=%d, expected %d", through, err, len(changes), tableBytes)
 		}

@@ -98,14 +98,19 @@ type epochState struct {
 	Clock  epochClock        `cbor:"4,keyasint"`
 
 	RecoveryEpoch model.EpochNumber `cbor:"5,keyasint,omitempty"`
+	// CountsUndeclared is that of partitionKey.
+	CountsUndeclared bool `cbor:"6,keyasint,omitempty"`
 }
 
 func newEpochState(snapshot catalog.Snapshot) epochState {
-	return epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), snapshot.Epoch.RecoveryEpoch}
+	return epochState{
+		snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), snapshot.Epoch.RecoveryEpoch,
+		snapshot.Epoch.ClusterVersion >= model.Version070,
+	}
 }
 
 func (e *epochState) getPartitionKey(partition int) partitionKey {
-	return partitionKey{e.Tenant, partition, e.Number, e.RecoveryEpoch}
+	return partitionKey{e.Tenant, partition, e.Number, e.RecoveryEpoch, e.CountsUndeclared}
 }
 
 // selection is some services of one partition, or all if it names none.

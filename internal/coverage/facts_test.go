@@ -177,7 +177,7 @@ func TestOnlyWatermarksMakeAReadComplete(t *testing.T) {
 		end, expectedEnd    int
 		expectedDescription string
 	}{
-		{model.Logs, []string{"ledger"}, 2000, 2000, "complete"}, {model.Logs, nil, 2000, 2000, "estimated"},
+		{model.Logs, []string{"ledger"}, 2000, 2000, "estimated"}, {model.Logs, nil, 2000, 2000, "estimated"},
 		{model.Logs, []string{"ledger", "unknown"}, 2000, 2000, "estimated"},
 		{model.Logs, []string{"ledger"}, 2300, 2200, "not_yet_due"}, {model.Traces, nil, 2000, 1900, "unaccounted"},
 	} {

@@ -75,7 +75,7 @@ func (s *Service) handleChanges(ctx context.Context, _ model.Peer, data []byte) 
 		position := model.LogPosition{Shard: logRange.Shard, Index: logRange.Through}
 		log, err := s.getChangeLogLocked(ctx, key, position, isOld)
 		if err == nil {
-			changes[index] = log.getChanges(key.Partition, logRange)
+			changes[index] = log.getChanges(key, logRange)
 		}
 		return err
 	})

@@ -94,9 +94,8 @@ func TestCompleteWindowGainsNoRecordOfANewPodOnAHostWithoutWatermarks(t *testing
 	lateHost := newRelayed("b", model.Logs, 0, endOfTests).with(func(s *sender) { s.service = "tax" }).withDelay(60)
 	newPod := newRelayed("b", model.Logs, 1980, endOfTests).withDelay(60)
 	cluster := newSenderCluster(t, []sender{newDeclaring("a", model.Logs, 0, endOfTests), lateHost, newPod})
-	var violation error
-	if cluster.sealEpoch(getTime(2020)); cluster.readCoverage(model.Logs, 1700, 2000) == "complete" {
-		violation = fmt.Errorf("the window is complete without the records of host=%s from second=%d", newPod.host, newPod.first)
+	cluster.sealEpoch(getTime(2020))
+	if actual := cluster.readCoverage(model.Logs, 1700, 2000); actual != "estimated" {
+		t.Errorf("coverage=%s without the records of host=%s from second=%d", actual, newPod.host, newPod.first)
 	}
-	knownbugtest.ExpectFailure(t, "new_pod_without_watermarks_enters_complete_window", violation)
 }

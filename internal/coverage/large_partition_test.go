@@ -37,7 +37,7 @@ func startRead(t *testing.T, instanceCount int64) (context.Context, *admission.C
 
 func newLedgerRequest[Parameters any](snapshot catalog.Snapshot, services ...string) partitionRequest[Parameters] {
 	return partitionRequest[Parameters]{
-		Epoch:      epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), 0},
+		Epoch:      epochState{snapshot.Tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), 0, true},
 		Selections: []selection{{shard.GetPartition("ledger"), services}},
 	}
 }

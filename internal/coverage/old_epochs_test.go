@@ -26,7 +26,7 @@ func TestOldEpochsOfOneFlushShareItsRead(t *testing.T) {
 	cluster := newSenderCluster(t, []sender{newRelayed("a", model.Logs, 0, 200)})
 	listInstances := func(snapshot catalog.Snapshot) (instances []instance) {
 		request := partitionRequest[struct{}]{
-			Epoch:      epochState{"tenant", snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), 0},
+			Epoch:      epochState{"tenant", snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), 0, true},
 			Selections: []selection{{Partition: shard.GetPartition("ledger")}},
 		}
 		if err := request.visitPartitions(t.Context(), cluster.services[0], func(view *partitionView, _ []string) {

@@ -46,6 +46,8 @@ type partitionKey struct {
 	Epoch     model.EpochNumber `cbor:"3,keyasint"`
 	// RecoveryEpoch is that of the catalog.Epoch. No view or changeLog is derived from one with another value.
 	RecoveryEpoch model.EpochNumber `cbor:"4,keyasint,omitempty"`
+	// CountsUndeclared is true from model.Version070 on. See undeclaredSenders.
+	CountsUndeclared bool `cbor:"5,keyasint,omitempty"`
 }
 
 // partitionView is the join of what all shards have about the services of one partition. It is immutable, and shares

@@ -17,7 +17,7 @@ func TestOnlyFullBuildsOfOneTenantAreSerialized(t *testing.T) {
 	visitPartition := func(ctx context.Context, tenant string, second int, visit func()) error {
 		snapshot := cluster.sealEpoch(getTime(second))
 		request := partitionRequest[struct{}]{
-			Epoch:      epochState{tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), 0},
+			Epoch:      epochState{tenant, snapshot.Epoch.Number, snapshot.Epoch.Cuts, newClock(snapshot), 0, true},
 			Selections: []selection{{Partition: shard.GetPartition("ledger")}},
 		}
 		return request.visitPartitions(ctx, service, func(*partitionView, []string) { visit() })

@@ -15,7 +15,7 @@ import (
 )
 
 // pendingTimes has, by signal, the record times that the named streams with watermarks can still deliver. Those records can
-// be of any service, because an instance can have started on their host.
+// be of any service, because an instance can have started on their host. Its ranges also have those of undeclaredSenders.
 type pendingTimes [model.SignalCount]pendingStreams
 
 // pendingStreams describes the streams of one signal that have pending times.
@@ -129,26 +129,31 @@ func (p *pendingTimes) read(reader *wire.Reader) {
 	}
 }
 
-// encodedPendingTimes is the pendingTimes of a changeLog at a log index.
-type encodedPendingTimes struct {
-	index uint64
-	data  []byte
+// pendingKey selects the pendingTimes of a changeLog at a log index.
+type pendingKey struct {
+	index            uint64
+	countsUndeclared bool // See partitionKey.
 }
 
-// appendPendingTimes appends the change with the pendingTimes of the log at index. Only a spill removes sources, so a log
+type encodedPendingTimes struct {
+	key  pendingKey
+	data []byte
+}
+
+// appendPendingTimes appends the change with the pendingTimes of the log at key. Only a spill removes streams, so a log
 // without any has none to replace.
-func (l *changeLog) appendPendingTimes(changes []byte, id model.ShardID, index uint64) []byte {
-	if len(l.sources) == 0 {
+func (l *changeLog) appendPendingTimes(changes []byte, id model.ShardID, key pendingKey) []byte {
+	if len(l.sources) == 0 && (!key.countsUndeclared || !l.hasTableStreams && len(l.undeclared.steps) == 0) {
 		return changes
 	}
 	l.pendingMutex.Lock()
 	defer l.pendingMutex.Unlock()
 	position := slices.IndexFunc(l.recentPendingTimes[:], func(times encodedPendingTimes) bool {
-		return times.index == index && times.data != nil
+		return times.key == key && times.data != nil
 	})
 	if position < 0 {
 		copy(l.recentPendingTimes[1:], l.recentPendingTimes[:])
-		position, l.recentPendingTimes[0] = 0, encodedPendingTimes{index, l.findPendingTimes(index).appendEncoded(nil)}
+		position, l.recentPendingTimes[0] = 0, encodedPendingTimes{key, l.findPendingTimes(key).appendEncoded(nil)}
 	}
 	return append(wire.AppendUvarints(changes, changePendingTimes, uint64(id)), l.recentPendingTimes[position].data...)
 }
@@ -166,8 +171,8 @@ func (l *changeLog) replayStates(index uint64) []declaration {
 	return l.replayedStates
 }
 
-func (l *changeLog) findPendingTimes(index uint64) *pendingTimes {
-	states, result := l.replayStates(index), &pendingTimes{}
+func (l *changeLog) findPendingTimes(key pendingKey) *pendingTimes {
+	states, result := l.replayStates(key.index), &pendingTimes{}
 	visitStreams := func(visit func(model.Signal, pendingGroup)) {
 		for _, stream := range l.declaredStreams {
 			state := &states[stream.stateIndex]
@@ -188,6 +193,9 @@ func (l *changeLog) findPendingTimes(index uint64) *pendingTimes {
 	})
 	for signal := range result {
 		streams := &result[signal]
+		if times := l.undeclared.getPendingTimes(key.index, model.Signal(signal)); key.countsUndeclared && !times.IsEmpty() {
+			streams.addRange(times)
+		}
 		if excess := len(streams.ranges) - maxPendingRanges; excess > 0 {
 			streams.ranges[excess].Start, streams.ranges = streams.ranges[0].Start, streams.ranges[excess:]
 		}

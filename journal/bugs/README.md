@@ -31,7 +31,6 @@ Generated by `go test ./test/project -update` from the title and the status line
 - [A lost manifest file that had expired blocked every erasure](lost-expired-manifest-blocks-erasures.md)
 - [A moved and then deleted recording rule leaves no stale marker](moved-and-deleted-rule-leaves-series.md)
 - [A nested level overrides the numeric level of Pino](nested-level-overrides-pino.md)
-- [A new pod on a host without watermarks adds rows to a complete window](new-pod-without-watermarks-enters-complete-window.md)
 - [A headerless batch moved a new numbered sender in mid-stream](new-sender-continues-unmarked-stream.md)
 - [A succession of streams is one series only in some ranges](promql-labels-depend-on-range.md)
 - [Three reads omitted or rounded data without a notice](reads-omit-silently.md)
