@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +43,8 @@ type Delivery struct {
 	hasFailed   bool
 	// shownAt has, for each alertHistory.key that fires in Alertmanager, the start of the Send that first posted it.
 	shownAt map[string]time.Time
+	// holdEnds has the time before which the resolution of such a key is not posted. See findHoldEnd.
+	holdEnds map[string]time.Time
 
 	mutex     sync.Mutex
 	delivered deliveryTimes // Each destination has all transitions through its time.
@@ -86,7 +87,7 @@ func (d *Delivery) Send(ctx context.Context, episodes []Notification, stateTime 
 	}
 	isFirstFailure := (annotationErr != nil || postErr != nil) && !d.hasFailed
 	d.hasFailed = annotationErr != nil || postErr != nil
-	if isPending || isFirstFailure || findBacklog(episodes, d.getDelivered()) != (deliveryTimes{}) {
+	if isPending || isFirstFailure || len(d.holdEnds) > 0 || findBacklog(episodes, d.getDelivered()) != (deliveryTimes{}) {
 		return pendingResendInterval
 	}
 	return ResendInterval
@@ -121,6 +122,7 @@ func (d *Delivery) postCurrentStates(ctx context.Context, histories []alertHisto
 	defer admission.RecoverPanic(&err)
 	var alerts []Notification
 	nextShownAt, deliveredTime := map[string]time.Time{}, d.getDelivered().Alertmanager
+	nextHoldEnds := map[string]time.Time{}
 	addAlert := func(alert Notification, key string) {
 		annotations := map[string]string{}
 		maps.Copy(annotations, d.annotations[key])
@@ -133,19 +135,42 @@ func (d *Delivery) postCurrentStates(ctx context.Context, histories []alertHisto
 		if last, exists := history.findTransitionAt(deliveredTime); shownAt.IsZero() && exists && last.EndsAt.IsZero() {
 			shownAt = cmp.Or(last.knownAt, last.getPostedStart()) // The previous owner has posted it.
 		}
-		missed := slices.DeleteFunc(slices.Clone(history.transitions), func(episode Notification) bool {
-			return episode.EndsAt.IsZero() || episode.EndsAt.UnixMilli() <= deliveredTime || !isMissed(&episode, shownAt, now)
-		})
-		current := history.transitions[len(history.transitions)-1]
-		if current.isRepeated = current.getTransitionTime() <= deliveredTime; current.EndsAt.IsZero() {
+		current, holdEnd := history.transitions[len(history.transitions)-1], d.holdEnds[history.key]
+		current.isRepeated = current.getTransitionTime() <= deliveredTime
+		if d.shownAt == nil && current.isRepeated && !current.EndsAt.IsZero() { // The previous owner can have held it.
+			if end, isHeld := findHoldEnd(&current, current.knownAt, now); isHeld {
+				shownAt, holdEnd = current.knownAt, end
+			}
+		}
+		var missed []Notification
+		for _, episode := range history.transitions {
+			if episode.EndsAt.IsZero() || episode.EndsAt.UnixMilli() <= deliveredTime || !isMissed(&episode, shownAt, now) {
+				continue
+			}
+			if end, isHeld := findHoldEnd(&episode, shownAt, now); !isHeld {
+				missed = append(missed, episode)
+			} else if end.After(holdEnd) {
+				holdEnd = end
+			}
+		}
+		if now.Before(holdEnd) {
+			nextShownAt[history.key], nextHoldEnds[history.key] = shownAt, holdEnd
+		}
+		if current.EndsAt.IsZero() {
 			current.isRepeated, nextShownAt[history.key] = !shownAt.IsZero(), cmp.Or(shownAt, now)
 		}
-		if addAlert(current, history.key); len(missed) > 0 {
+		if current.EndsAt.IsZero() || !now.Before(holdEnd) {
+			addAlert(current, history.key)
+		}
+		if len(missed) > 0 {
 			addAlert(newMissedAlert(missed), history.key)
 		}
 	}
-	if err = d.post(ctx, d.tenant, alerts); err == nil {
-		d.shownAt = nextShownAt
+	if len(alerts) > 0 {
+		err = d.post(ctx, d.tenant, alerts)
+	}
+	if err == nil {
+		d.shownAt, d.holdEnds = nextShownAt, nextHoldEnds
 	}
 	return err
 }

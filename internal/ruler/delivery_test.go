@@ -106,7 +106,8 @@ func TestEpisodeIsMissedUnlessAlertmanagerHasHadItForItsDuration(t *testing.T) {
 	}{
 		"timely":                 {time.Minute, time.Minute - time.Second, false},
 		"blip":                   {time.Second, time.Second, false},
-		"resolved in a catch-up": {time.Minute, 20 * time.Second, true},
+		"resolved in a catch-up": {time.Minute, time.Second, true},
+		"resolved after a stall": {2 * time.Minute, 20 * time.Second, true},
 		"half of a long one":     {8 * time.Minute, 4 * time.Minute, true},
 		"past every flush":       {time.Hour, 10 * time.Minute, false},
 	} {
@@ -181,16 +182,27 @@ func TestKnownBugMissedAlertEndsWhileItIsInhibited(t *testing.T) {
 }
 
 // A sender that delivers every 30 s makes the wait for coverage vary by that much, without any stall.
-func TestKnownBugShorterWaitOfAResolutionPagesAgain(t *testing.T) {
-	delivery, _, alertmanager := newTestDelivery()
-	now, episode := time.Now(), newEpisode("a", 1000, 0)
-	delivery.getTime = func() time.Time { return now }
-	delivery.Send(t.Context(), []Notification{episode}, episode.StartsAt)
-	now, episode.EndsAt = now.Add(110*time.Second), episode.StartsAt.Add(2*time.Minute)
-	delivery.Send(t.Context(), []Notification{episode}, episode.EndsAt)
-	var violation error
-	if strings.Contains(alertmanager.calls[1], "a!") {
-		violation = fmt.Errorf("calls=%v have a further alert after 110 of 120 s", alertmanager.calls)
+func TestResolutionWithAShorterWaitIsHeldInsteadOfPagingAgain(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		delivery, _, alertmanager := newTestDelivery()
+		episode := newEpisode("a", 1000, 0)
+		episode.knownAt = episode.StartsAt.Add(90 * time.Second)
+		sendAfter := func(elapsed time.Duration) time.Duration {
+			delivery.getTime = func() time.Time { return episode.knownAt.Add(elapsed) }
+			return delivery.Send(t.Context(), []Notification{episode}, convertMillis(episode.getTransitionTime()))
+		}
+		sendAfter(0)
+		episode.EndsAt = episode.StartsAt.Add(2 * time.Minute)
+		for _, elapsed := range []time.Duration{90 * time.Second, 114 * time.Second} {
+			if delay := sendAfter(elapsed); delay != pendingResendInterval {
+				t.Errorf("delay=%s after elapsed=%s, expected %s", delay, elapsed, pendingResendInterval)
+			}
+			if hasFailover {
+				delivery.shownAt, delivery.holdEnds = nil, nil
+			}
+		}
+		alertmanager.expectCalls(t, "[a+1000]")
+		sendAfter(115 * time.Second)
+		alertmanager.expectCalls(t, "[a-121000]")
 	}
-	knownbugtest.ExpectFailure(t, "short_episode_pages_twice", violation)
 }

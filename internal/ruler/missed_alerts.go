@@ -20,12 +20,26 @@ const (
 	// An episode is seen once Alertmanager has had it for its duration less seenTolerance, or for maxSeenDuration, which
 	// exceeds the default group_wait and group_interval together.
 	seenTolerance, maxSeenDuration = 5 * time.Second, 6 * time.Minute
+	// maxHoldDuration is the export interval of the slowest stock sender, by which the wait for coverage varies.
+	maxHoldDuration = time.Minute
 )
 
 // isMissed reports whether Alertmanager can have had no flush within the ended episode. It has had the labels as firing
 // from shownAt, which is zero if it has not, until now.
 func isMissed(episode *Notification, shownAt, now time.Time) bool {
-	return shownAt.IsZero() || now.Sub(shownAt) < min(episode.EndsAt.Sub(episode.StartsAt)-seenTolerance, maxSeenDuration)
+	return shownAt.IsZero() || now.Before(getSeenTime(episode, shownAt))
+}
+
+func getSeenTime(episode *Notification, shownAt time.Time) time.Time {
+	return shownAt.Add(min(episode.EndsAt.Sub(episode.StartsAt)-seenTolerance, maxSeenDuration))
+}
+
+// findHoldEnd returns the time at which the ended episode is seen if its resolution is posted only then. isHeld is true
+// if that replaces the further alert: the time is near, and the firing was not posted in the same catch-up. A resolution
+// with an end in the future would not do, because Alertmanager keeps the later end of two firing alerts.
+func findHoldEnd(episode *Notification, shownAt, now time.Time) (end time.Time, isHeld bool) {
+	end = getSeenTime(episode, shownAt)
+	return end, now.Sub(shownAt) >= seenTolerance && end.After(now) && end.Sub(now) <= maxHoldDuration
 }
 
 // newMissedAlert takes at least one ended episode of one label set, in order. Its start is old, so Alertmanager skips
