@@ -149,7 +149,7 @@ func (s *Service) AnnotateAlerts(
 	if annotations = make([]map[string]string, len(alerts)); len(selected) == 0 {
 		return annotations, false, nil
 	}
-	observations, err := s.convertAlerts(ctx, tenant, selected, ruler.ServiceLabels)
+	observations, err := s.convertAlerts(ctx, tenant, selected, "")
 	if err != nil {
 		return nil, false, err
 	}
@@ -190,11 +190,8 @@ func filterWebhookAlerts(alerts []ruler.Notification, tenant string) []ruler.Not
 
 // ReceiveWebhook returns once the reports are stored, so that Alertmanager repeats a notification that failed.
 func (s *Service) ReceiveWebhook(ctx context.Context, tenant string, webhook Webhook) (Receipt, error) {
-	names, receipt := ruler.ServiceLabels, Receipt{[]int{}, []json.RawMessage{}}
-	if webhook.ServiceLabel != "" {
-		names = []string{webhook.ServiceLabel}
-	}
-	observations, err := s.convertAlerts(ctx, tenant, filterWebhookAlerts(webhook.Alerts, tenant), names)
+	receipt := Receipt{[]int{}, []json.RawMessage{}}
+	observations, err := s.convertAlerts(ctx, tenant, filterWebhookAlerts(webhook.Alerts, tenant), webhook.ServiceLabel)
 	if err != nil {
 		return receipt, err
 	}
@@ -221,9 +218,9 @@ func (s *Service) ReceiveWebhook(ctx context.Context, tenant string, webhook Web
 
 const maxSummaryLength, maxQueryLength = 500, 2000
 
-// convertAlerts takes the service from the first of serviceLabels that an alert has.
+// convertAlerts takes the service from serviceLabel or, if that is "", from ruler.GetAlertService.
 func (s *Service) convertAlerts(
-	ctx context.Context, tenant string, alerts []ruler.Notification, serviceLabels []string,
+	ctx context.Context, tenant string, alerts []ruler.Notification, serviceLabel string,
 ) ([]observation, error) {
 	observations, now := make([]observation, len(alerts)), s.getTime()
 	describedStarts := map[alertKey][]time.Time{} // The other alerts of a key get their texts from prepareObservations.
@@ -231,9 +228,10 @@ func (s *Service) convertAlerts(
 		source := &observations[index]
 		source.Name = shortenText(cmp.Or(alert.Labels[labels.AlertName], "unnamed"), maxTitleLength)
 		source.Fingerprint = s.options.Ruler.ComputeFingerprint(alert.Labels)
-		for _, name := range serviceLabels {
-			source.Service = cmp.Or(source.Service, shortenText(alert.Labels[name], maxSummaryLength))
+		if source.Service = alert.Labels[serviceLabel]; serviceLabel == "" {
+			source.Service = ruler.GetAlertService(&alert)
 		}
+		source.Service = shortenText(source.Service, maxSummaryLength)
 		if source.StartsAt, source.EndsAt = alert.StartsAt.UTC(), alert.EndsAt.UTC(); source.StartsAt.Unix() <= 0 || source.StartsAt.After(now) {
 			source.StartsAt = now
 		}
@@ -254,7 +252,7 @@ func (s *Service) convertAlerts(
 }
 
 // removeNamespaces replaces each service that is the PromQL job of one, "namespace/service", by that service.
-// A job of remote write is itself the name of its service, with any slashes.
+// A job of remote write with several slashes, or from before model.Version070, is itself the name of its service.
 func (s *Service) removeNamespaces(ctx context.Context, tenant string, observations []observation) error {
 	if !slices.ContainsFunc(observations, func(source observation) bool { return strings.Contains(source.Service, "/") }) {
 		return nil

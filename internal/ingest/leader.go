@@ -189,7 +189,7 @@ func (s *Service) consumeRates(batch *routedBatch, payloadBytes int) error {
 func (s *Service) getDecodeOptions(stream *model.StreamKey, format otlp.Format, replicatedTime int64) otlp.Options {
 	tenant, now := s.getTenant(stream.Tenant), time.Now().UnixNano()
 	options := otlp.Options{
-		Format: format, Version: otlp.Version,
+		Format: format, Version: otlp.GetVersion(s.options.Catalog.GetClusterVersion()),
 		ReceiveTime: s.options.Clock.GetTime().UnixNano(), ChecksSignal: true,
 		MaxTime: max(s.options.Clock.GetUpperBound(), replicatedTime) + int64(maxClockSkew),
 		Limits:  otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},

@@ -75,7 +75,7 @@ func DetectFields(entries []Entry) []*Field {
 		if object, isJSON := parseObject(entry.Line); isJSON {
 			visitJSON(object, func(name, value string) { addField(name, value, "json") })
 		} else {
-			visitLogfmt(entry.Line, false, func(key, value string) {
+			visitLogfmt(entry.Line, &syntax.LogfmtParser{HasRulesOf060: true}, func(key, value string) {
 				addField(normalizeName(key), value, "logfmt")
 			})
 		}

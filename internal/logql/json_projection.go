@@ -31,6 +31,9 @@ func newJSONProjection(parser *syntax.JSONParser, fieldDemand *demand) *jsonProj
 
 func (p *jsonProjection) appendRanges(ranges []logbody.TextRange, example *logbody.Example) []logbody.TextRange {
 	text, start := example.Text, skipSpaces(example.Text, 0)
+	if p.hasPaths && start < len(text) && text[start] == '[' {
+		return append(ranges, logbody.TextRange{End: len(text)})
+	}
 	if start == len(text) || text[start] != '{' {
 		return ranges
 	}

@@ -2,6 +2,7 @@ package logql
 
 import (
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -83,14 +84,28 @@ func compileJSONParser(parser *syntax.JSONParser) (stage, error) {
 			return nil, err
 		}
 	}
-	return withObject(func(l *line, object gjson.Result) {
+	extract := func(l *line, value gjson.Result) {
 		if len(paths) == 0 {
-			visitJSON(object, l.extractLabel)
+			visitJSON(value, l.extractLabel)
 		}
 		for index, path := range paths {
-			l.extractNamedLabel(parser.Paths[index].Name, formatJSONValue(object.Get(path)))
+			l.extractNamedLabel(parser.Paths[index].Name, formatJSONValue(value.Get(path)))
 		}
-	}, true), nil
+	}
+	readObject := withObject(extract, true)
+	if len(paths) == 0 || parser.HasRulesOf060 {
+		return readObject, nil
+	}
+	return func(l *line) bool { // As in Loki, a path can also start at an array.
+		value := gjson.Parse(l.text)
+		if !value.IsArray() {
+			return readObject(l)
+		}
+		if extract(l, gjson.Parse(trimToWholeMembers(l.text))); !json.Valid([]byte(l.text)) {
+			l.setError("JSONParserErr", "the line is not a JSON object")
+		}
+		return true
+	}, nil
 }
 
 func withObject(extract func(*line, gjson.Result), parsesInvalid bool) stage {
@@ -108,7 +123,7 @@ func withObject(extract func(*line, gjson.Result), parsesInvalid bool) stage {
 	}
 }
 
-// trimToWholeMembers returns a text that starts with a JSON object up to the end of that, or of its last whole value
+// trimToWholeMembers returns a text that starts with a JSON object or array up to the end of that, or of its last whole value
 // before an invalid one. As in Loki, a string can contain any byte.
 func trimToWholeMembers(text string) string {
 	end, depth, isValue := 0, 0, false
@@ -174,13 +189,21 @@ func skipQuoted[Text string | []byte](text Text, offset int) (end int, isTermina
 	return len(text), false
 }
 
-var apostropheUnescaper = strings.NewReplacer(`\\`, `\\`, `\'`, `'`)
+// jsonEscaper turns a quoted logfmt value into a JSON string. logfmt permits \' and literal control characters.
+var jsonEscaper = func() *strings.Replacer {
+	replacements := []string{`\\`, `\\`, `\'`, `'`}
+	for character := range ' ' {
+		replacements = append(replacements, string(character), fmt.Sprintf(`\u%04x`, character))
+	}
+	return strings.NewReplacer(replacements...)
+}()
 
-// unquoteValue returns the value of a double-quoted string.
-func unquoteValue(quoted string) string {
+// unquoteValue returns the value of a double-quoted string. Release 0.6.0 kept the escapes beside a control character.
+func unquoteValue(quoted string, hasRulesOf060 bool) string {
 	value, err := strconv.Unquote(quoted)
 	// Go's syntax lacks JSON's \/ and surrogate pairs, and both lack \'.
-	if err != nil && json.Unmarshal([]byte(apostropheUnescaper.Replace(quoted)), &value) != nil {
+	if err != nil && (hasRulesOf060 && strings.ContainsFunc(quoted, func(character rune) bool { return character < ' ' }) ||
+		json.Unmarshal([]byte(jsonEscaper.Replace(quoted)), &value) != nil) {
 		return quoted[1 : len(quoted)-1]
 	}
 	return value
@@ -202,14 +225,14 @@ func findLogfmtPair[Text string | []byte](text Text, start int) (keyEnd, end int
 	return keyEnd, end, isValid
 }
 
-// visitLogfmt calls visit with each key and value. It skips a malformed pair, or stops at it if isStrict.
-func visitLogfmt(text string, isStrict bool, visit func(key, value string)) (isValid bool) {
+// visitLogfmt calls visit with each key and value. It skips a malformed pair, or stops at it if parser.IsStrict.
+func visitLogfmt(text string, parser *syntax.LogfmtParser, visit func(key, value string)) (isValid bool) {
 	isValid = true
 	start := skipSpaces(text, 0)
-	for fieldCount := 0; start < len(text) && fieldCount < maxParsedFields && (isValid || !isStrict); fieldCount++ {
+	for fieldCount := 0; start < len(text) && fieldCount < maxParsedFields && (isValid || !parser.IsStrict); fieldCount++ {
 		keyEnd, end, isPairValid := findLogfmtPair(text, start)
 		if value := text[min(keyEnd+1, end):end]; isPairValid && strings.HasPrefix(value, `"`) {
-			visit(text[start:keyEnd], unquoteValue(value))
+			visit(text[start:keyEnd], unquoteValue(value, parser.HasRulesOf060))
 		} else if isPairValid {
 			visit(text[start:keyEnd], value)
 		}
@@ -220,7 +243,7 @@ func visitLogfmt(text string, isStrict bool, visit func(key, value string)) (isV
 
 func compileLogfmtParser(parser *syntax.LogfmtParser) stage {
 	return func(l *line) bool {
-		isValid := visitLogfmt(l.text, parser.IsStrict, func(key, value string) {
+		isValid := visitLogfmt(l.text, parser, func(key, value string) {
 			if len(parser.Keys) == 0 && (value != "" || parser.KeepsEmpty) {
 				l.extractLabel(normalizeName(key), value)
 			}

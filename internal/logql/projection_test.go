@@ -59,7 +59,7 @@ func generateBodies(random *rand.Rand) block.Column {
 
 func compileStages(t *testing.T, stages string) *pipeline {
 	t.Helper()
-	p, err := parseTask(task{Text: `{} | ` + stages, Entries: &entryTask{}})
+	p, err := parseTask(task{Text: `{} | ` + stages, Entries: &entryTask{}, HasRulesOf070: true})
 	if err != nil {
 		t.Fatal(err)
 	}

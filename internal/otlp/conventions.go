@@ -18,9 +18,17 @@ func (d *decoder) setOriginResource(resource, schemaURL []byte) {
 	if !d.derivesFields() {
 		attributes = selectVersion1Identity(resource)
 	}
-	identity := block.ParseIdentity(attributes)
+	identity := d.selectService(block.ParseIdentity(attributes))
 	d.lacksService = string(identity.Service) == semconv.UnknownService && d.options.Version >= 4
 	d.origin = block.AppendOriginIdentity(d.origin[:0], &identity, d.options.Source, resource, schemaURL)
+}
+
+// selectService returns identity with the Service of the decoder's version.
+func (d *decoder) selectService(identity semconv.Identity) semconv.Identity {
+	if d.options.Version < 6 {
+		identity.Service = identity.ServiceOf060
+	}
+	return identity
 }
 
 // selectVersion1Identity returns, as text, the attributes of resource that determine its identity in version 1.
@@ -46,7 +54,7 @@ func (d *decoder) beginMetricRow(timeNanos int64) bool {
 	if !d.metric.hasSubject || d.isRejected {
 		return d.beginRow(timeNanos)
 	}
-	var subject semconv.Subject
+	subject := semconv.Subject{HasRulesOf060: d.options.Version < 6}
 	for index := range d.attributes {
 		if label := &d.attributes[index]; label.value.valueType == block.String {
 			subject.AddLabel(label.key, label.value.bytes)
@@ -73,8 +81,9 @@ func (d *decoder) deriveSeverityNumber(severityText []byte, body *scalar) int64 
 	var level semconv.Level
 	if len(severityText) == 0 {
 		level = d.findLevel(body)
-	} else if plainText := d.removeColors(severityText); len(plainText) < len(severityText) {
-		level = semconv.ParseLevel(plainText)
+	} else if plainText := d.removeColors(severityText); len(plainText) < len(severityText) ||
+		d.options.Version >= 6 && semconv.ParseLevel(plainText) == semconv.LevelUnknown {
+		level = semconv.ParseLoggedLevel(plainText, d.options.Version)
 	}
 	if level != semconv.LevelUnknown {
 		// This logSeverityNumber of 0 overrides the column when the record is encoded.
@@ -92,18 +101,18 @@ func (d *decoder) findLevel(body *scalar) semconv.Level {
 			attributeFields.Add(field.key, d.scratch)
 		}
 		if field.value.valueType == block.String && semconv.IsLevelKey(field.key) {
-			if level := semconv.ParseLevel(d.removeColors(field.value.bytes)); level != semconv.LevelUnknown {
+			if level := d.parseLevel(field.value.bytes); level != semconv.LevelUnknown {
 				return level
 			}
 		}
 	}
 	if body.valueType == block.String {
-		return cmp.Or(semconv.FindBodyLevel(d.removeColors(body.bytes), d.options.Version >= 5), attributeFields.GetLevel())
+		return cmp.Or(semconv.FindBodyLevel(d.removeColors(body.bytes), d.options.Version), attributeFields.GetLevel())
 	}
 	hasLevelKey := false
 	for key, value := range body.toValue().Fields() {
 		if !hasLevelKey && semconv.IsLevelKey(key) {
-			if level := semconv.ParseLevel(d.removeColors(value.Bytes)); level != semconv.LevelUnknown {
+			if level := d.parseLevel(value.Bytes); level != semconv.LevelUnknown {
 				return level
 			}
 			hasLevelKey = true
@@ -114,6 +123,10 @@ func (d *decoder) findLevel(body *scalar) semconv.Level {
 		}
 	}
 	return cmp.Or(bodyFields.GetLevel(), attributeFields.GetLevel())
+}
+
+func (d *decoder) parseLevel(text []byte) semconv.Level {
+	return semconv.ParseLoggedLevel(d.removeColors(text), d.options.Version)
 }
 
 // removeColors is semconv.RemoveColors from decoder version 4. It overwrites d.scratch.

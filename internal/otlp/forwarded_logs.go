@@ -62,5 +62,5 @@ func (d *decoder) findEmitter(body *scalar) semconv.Identity {
 			}
 		}
 	}
-	return emitter.GetIdentity()
+	return d.selectService(emitter.GetIdentity())
 }

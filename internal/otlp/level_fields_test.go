@@ -28,6 +28,7 @@ func TestLevelOfARecordPrecedesThatOfItsSubject(t *testing.T) {
 }
 
 // checkSeverityNumbers compares the severity numbers that decoder versions 4 and 5 give a record with each key as its JSON fields.
+// The newest version must agree with version 5.
 func checkSeverityNumbers(t *testing.T, testCases map[string][2]int64) {
 	t.Helper()
 	for fields, expectedNumbers := range testCases {
@@ -35,6 +36,9 @@ func checkSeverityNumbers(t *testing.T, testCases map[string][2]int64) {
 			if actual := decodeSeverityNumber(fields, 4+index); actual != expected {
 				t.Errorf("%s: version=%d gives severity_number=%d, expected %d", fields, 4+index, actual, expected)
 			}
+		}
+		if err := compareSeverityNumber(fields, expectedNumbers[1]); err != nil {
+			t.Error(err)
 		}
 	}
 }
@@ -72,7 +76,7 @@ func TestLevelsOfPinoBunyanAndSerilog(t *testing.T) {
 
 // compareSeverityNumber returns an error unless a log record with the JSON fields gets the severity number expected.
 func compareSeverityNumber(fields string, expected int64) error {
-	if actual := decodeSeverityNumber(fields, 5); actual != expected {
+	if actual := decodeSeverityNumber(fields, otlp.Version); actual != expected {
 		return fmt.Errorf("%s: severity_number=%d, expected %d", fields, actual, expected)
 	}
 	return nil
@@ -91,16 +95,6 @@ func TestKnownBugTheFirstOfTwoLevelKeysCounts(t *testing.T) {
 		`"body":{"kvlistValue":{"values":` + levelFields + `}}`:       infoNumber,
 	} {
 		knownbugtest.ExpectFailure(t, "investigation_two_level_fields", compareSeverityNumber(fields, expected))
-	}
-}
-
-func TestKnownBugANestedLevelOverridesThatOfPino(t *testing.T) {
-	const infoNumber, errorNumber = 9, 17
-	for body, expected := range map[string]int64{
-		`{"level":30,"time":1,"pid":1,"hostname":"h","alert":{"severity":"critical"}}`: infoNumber,
-		`{"level":50,"time":1,"pid":1,"hostname":"h","config":{"logLevel":"info"}}`:    errorNumber,
-	} {
-		knownbugtest.ExpectFailure(t, "nested_level_overrides_pino", compareSeverityNumber(formatBody(body), expected))
 	}
 }
 
@@ -127,4 +121,45 @@ func TestKnownBugAnUppercaseWordAmongTheFirstOfAMessageIsItsLevel(t *testing.T) 
 		knownbugtest.ExpectFailure(t, "investigation_level_word_in_message", compareSeverityNumber(formatBody(body), 0))
 	}
 	knownbugtest.ExpectFailure(t, "investigation_level_word_in_message", compareSeverityNumber(formatBody("MainThread billing ERROR failed"), 17))
+}
+
+func TestLevelsOfCommonLoggers(t *testing.T) {
+	const debug, info, warn, failure, fatal = 5, 9, 13, 17, 21
+	const pino = `"time":1,"pid":1,"hostname":"h"`
+	for fields, expectedNumbers := range map[string][2]int64{ // Those of decoder versions 5 and 6.
+		formatBody(`{"level":30,` + pino + `,"alert":{"severity":"critical"}}`): {fatal, info},
+		formatBody(`{"level":50,` + pino + `,"config":{"logLevel":"info"}}`):    {info, failure},
+		formatBody(`{"level":50,"time":1,"config":{"level":"info"}}`):           {info, failure},
+		formatBody(`stdout F {"level":50,` + pino + `,"a":{"level":"info"}}`):   {info, failure},
+		formatBody(`{"level" : "ERROR"}`):                                       {0, failure},
+		formatBody("{\n\t\"level\"\t:\n\t\"warn\"\n}"):                          {0, warn},
+		formatBody(`{"level" : 50, "pid" : 1, "hostname" : "h"}`):               {0, failure},
+		formatBody(`{"tags":["level" , "error"]}`):                              {0, 0},
+		formatBody("fail: Shop.Orders[0] not recorded"):                         {0, failure},
+		formatBody("12:00:00 fail: Shop.Orders[0] not recorded"):                {0, failure},
+		formatBody("2027-01-10T08:00:00Z error: no route"):                      {0, failure},
+		formatBody("FATA[0000] no route"):                                       {0, fatal},
+		formatBody("DEBU[0000] routed"):                                         {0, debug},
+		formatBody("08:00:00 WARNI [shop] slow"):                                {0, warn},
+		formatBody("2027-01-10 08:00:00 [error    ] no route"):                  {0, failure},
+		formatBody("[2027/01/10 08:00:00] [ warn] slow"):                        {0, warn},
+		formatBody("[Sun Jan 10 08:00:00 2027] [core:error] [pid 7] no file"):   {0, failure},
+		formatBody("2027-01-10 08:00:00.1|Error|Shop|no route"):                 {0, failure},
+		formatBody("2027.01.10 08:00:00 [ 7 ] {} <Error> Shop: no table"):       {0, failure},
+		formatBody("<3>Shop.Orders[0] not recorded"):                            {0, failure},
+		formatBody("<134>Jan 10 08:00:00 host shop: charged"):                   {0, info},
+		`"severityText":"fail"`:                                                 {0, failure},
+		`"attributes":[{"key":"level","value":{"stringValue":"fail"}}]`:         {0, failure},
+		formatBody("<500> responses"):                                           {0, 0},
+		formatBody("--- FAIL: TestCharge"):                                      {0, 0},
+		formatBody("08:00:00 retries may fail: 3 left"):                         {0, 0},
+		formatBody("0 error: none"):                                             {0, 0},
+		formatBody("got Result<Error> from cache"):                              {0, 0},
+	} {
+		for index, expected := range expectedNumbers {
+			if actual := decodeSeverityNumber(fields, 5+index); actual != expected {
+				t.Errorf("%s: version=%d gives severity_number=%d, expected %d", fields, 5+index, actual, expected)
+			}
+		}
+	}
 }

@@ -11,7 +11,15 @@ import (
 )
 
 // Version is the newest decoder version. It changes whenever a payload would decode to different rows.
-const Version = 5
+const Version = 6
+
+// GetVersion returns the newest decoder version that all nodes of a cluster at clusterVersion have.
+func GetVersion(clusterVersion model.ClusterVersion) int {
+	if clusterVersion < model.Version070 {
+		return 5
+	}
+	return Version
+}
 
 // MaxPayloadBytes is the limit on the size of a decompressed request.
 const MaxPayloadBytes = 64 << 20

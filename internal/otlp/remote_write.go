@@ -262,7 +262,7 @@ func (s *remoteWriteState) findFamily(name []byte) familyMetadata {
 	return familyMetadata{}
 }
 
-// selectOrigin makes job and instance the service.name and service.instance.id of the following rows.
+// selectOrigin makes job and instance the service.namespace, service.name and service.instance.id of the following rows.
 func (d *decoder) selectOrigin(job, instance []byte) {
 	state := &d.remoteWrite
 	d.metric.hasSubject = d.hasSubject(job)
@@ -276,6 +276,10 @@ func (d *decoder) selectOrigin(job, instance []byte) {
 		return
 	}
 	resource := d.scratch[:0]
+	if namespace, service := semconv.SplitJob(job); len(namespace) > 0 && d.options.Version >= 6 {
+		resource, job = block.AppendKeyValue(resource, 1, semconv.ServiceNamespace,
+			block.Value{Type: block.String, Bytes: namespace}), service
+	}
 	if len(job) > 0 {
 		resource = block.AppendKeyValue(resource, 1, semconv.ServiceName, block.Value{Type: block.String, Bytes: job})
 	}

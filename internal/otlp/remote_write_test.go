@@ -157,3 +157,19 @@ func TestRemoteWriteRefusesTheOtherVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestJobWithANamespaceNamesItsService(t *testing.T) {
+	for job, expectedServices := range map[string][2]string{ // Those of decoder versions 5 and 6.
+		"shop/checkout": {"shop/checkout", "checkout"}, "a/b/0": {"a/b/0", "a/b/0"}, "/probe": {"/probe", "/probe"},
+	} {
+		payload := mustSucceed((&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+			Labels: newLabels("__name__", "up", "job", job), Samples: []prompb.Sample{{Timestamp: sampleMillis}},
+		}}}).Marshal())
+		for index, expected := range expectedServices {
+			batch := mustSucceed(otlp.Decode(payload, otlp.Options{Format: otlp.FormatRemoteWrite1, Version: 5 + index}))
+			if actual := batch.Records.ToBlock().GetOrigin(0).Service; actual != expected {
+				t.Errorf("job=%s has service=%s in version=%d, expected %s", job, actual, 5+index, expected)
+			}
+		}
+	}
+}

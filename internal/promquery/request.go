@@ -107,6 +107,12 @@ func newServiceFilter(job string) []query.Filter {
 		return nil // The series are stored under the workloads that they describe.
 	}
 	services := []string{block.UnknownService}
+	// A job can be the semconv.Identity.ServiceOf060 of either workload.
+	for _, workload := range [][]byte{semconv.TrimScheduledTime([]byte(job)), semconv.GetPodWorkload([]byte(job))} {
+		if len(workload) < len(job) {
+			services = append(services, string(workload))
+		}
+	}
 	for exists := true; exists; _, job, exists = strings.Cut(job, "/") {
 		services = append(services, job)
 	}

@@ -137,8 +137,9 @@ func (t *target) setIdentity(attributes []block.Attribute) {
 			instance, t.derivedNames = host, append(t.derivedNames, instanceLabel)
 		}
 		// A Kubernetes workload. No attribute may override it, because newServiceFilter relies on the job.
+		// The rules of 0.6.0 apply to every stored point, so that a series keeps its labels.
 		if job == "" && string(identity.Service) != semconv.UnknownService {
-			job, t.derivedNames = toValidUTF8(aliasString(identity.Service)), append(t.derivedNames, jobLabel)
+			job, t.derivedNames = toValidUTF8(aliasString(identity.ServiceOf060)), append(t.derivedNames, jobLabel)
 		}
 	}
 	t.identity = normalizeLabels([]labels.Label{{Name: instanceLabel, Value: instance}, {Name: jobLabel, Value: job}})

@@ -109,13 +109,13 @@ func (s *Scope) hasService(service []byte) bool {
 	return len(s.Services) == 0 || slices.Contains(s.Services, string(service))
 }
 
-// hasJob is hasService for the label job. In a result, that can be absent or have a namespace.
+// hasJob is hasService for the label job. That can have a namespace, and in a result it can be absent.
 func (s *Scope) hasJob(job []byte) bool {
 	if len(job) == 0 {
 		return s.isResult || s.hasService([]byte(semconv.UnknownService))
 	}
 	_, service, _ := bytes.Cut(job, []byte("/"))
-	return s.hasService(job) || s.isResult && s.hasService(service)
+	return s.hasService(job) || s.hasService(service)
 }
 
 func (s *Scope) hasTime(timeNanos int64) bool { return s.hasAllTimes() || s.Times.Contains(timeNanos) }

@@ -1,9 +1,12 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +16,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/promquery"
 	"github.com/epochstore/epochstore/internal/ruler/rulefile"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 const (
@@ -24,6 +28,32 @@ const (
 
 // ServiceLabels lists the labels of an alert that can name its service, in order of precedence.
 var ServiceLabels = []string{"service", serviceLabel, "service.name", "app", jobLabel}
+
+// GetAlertService returns the first of ServiceLabels that alert has, or "". The series of kube-state-metrics and
+// cAdvisor have their exporter there, so an alert on those gets the workload under which they are stored.
+func GetAlertService(alert *Notification) (service string) {
+	for _, name := range ServiceLabels {
+		service = cmp.Or(service, alert.Labels[name])
+	}
+	hasSubject := alert.Query == "" && service != "" ||
+		slices.ContainsFunc(metricNameExpression.FindAll([]byte(alert.Query), -1), semconv.HasSubject)
+	if hasSubject && (service == "" || semconv.IsClusterJob([]byte(service))) {
+		return cmp.Or(findWorkload(alert.Labels), service)
+	}
+	return service
+}
+
+// metricNameExpression also divides the name of a recorded series, as in pod:container_cpu_usage:sum.
+var metricNameExpression = regexp.MustCompile(`\w+`)
+
+func findWorkload(seriesLabels map[string]string) string {
+	var subject semconv.Subject
+	for _, name := range slices.Sorted(maps.Keys(seriesLabels)) {
+		subject.AddLabel([]byte(name), []byte(seriesLabels[name]))
+	}
+	workload, _ := subject.GetWorkload()
+	return string(workload)
+}
 
 // crossing is how one series of a measurement has passed the limit of a threshold.
 type crossing struct {
@@ -98,6 +128,9 @@ func (e *evaluation) measureCrossing(ctx context.Context, threshold *rulefile.Th
 
 // canBelongTo reports whether metric names service, also after a namespace, or no service at all.
 func canBelongTo(metric labels.Labels, service string) bool {
+	if service != "" && findWorkload(metric.Map()) == service {
+		return true
+	}
 	for _, name := range ServiceLabels {
 		if value := metric.Get(name); value != "" {
 			return service == "" || value == service || strings.HasSuffix(value, "/"+service)

@@ -64,6 +64,7 @@ func (e *Emitter) GetIdentity() Identity {
 	identity := e.resource.GetIdentity()
 	if string(identity.Service) == UnknownService {
 		identity.Service = selectFirst(e.program, e.syslogIdent, e.unit, e.dockerName)
+		identity.ServiceOf060 = identity.Service
 	}
 	identity.Host = selectFirst(identity.Host, e.hostName, e.dockerID)
 	if len(e.syslogIdent) > 0 { // In an access log, host is the client.

@@ -55,6 +55,8 @@ type Identity struct {
 	Container           []byte
 	ProcessID           []byte
 	KubernetesNamespace []byte
+	// ServiceOf060 is the Service of decoder versions before 6, which keep the suffix of a Job and of a cut pod name.
+	ServiceOf060 []byte
 }
 
 // AppendProcess appends text that differs between any two processes whose resources tell them apart. Forked workers
@@ -135,14 +137,16 @@ func (r *Resource) FindField(key []byte) *[]byte {
 
 // GetIdentity applies the precedence rules. Empty values count as absent.
 func (r *Resource) GetIdentity() Identity {
-	service := r.service
+	service, serviceOf060 := r.service, r.service
 	if len(service) == 0 || bytes.HasPrefix(service, unknownService) {
-		service = selectFirst(r.deployment, trimTemplateHash(r.replicaSet), r.statefulSet,
-			r.daemonSet, r.cronJob, r.job,
-			GetPodWorkload(r.pod), r.container, service, unknownService)
+		controller := selectFirst(r.deployment, trimTemplateHash(r.replicaSet), r.statefulSet, r.daemonSet, r.cronJob)
+		fallback := selectFirst(r.container, service, unknownService)
+		service = selectFirst(controller, TrimScheduledTime(r.job), GetPodWorkload(r.pod), fallback)
+		serviceOf060 = selectFirst(controller, r.job, trimPodSuffixes(r.pod), fallback)
 	}
 	return Identity{
 		Service:             service,
+		ServiceOf060:        serviceOf060,
 		Version:             selectFirst(r.version, r.versionLabel, r.imageTag),
 		Host:                selectFirst(r.hostName, r.hostID, r.pod, r.instanceID, r.containerID, r.functionInstance, r.node),
 		Namespace:           selectFirst(r.namespace, r.kubernetesNamespace),

@@ -10,8 +10,23 @@ const (
 )
 
 // GetPodWorkload returns the name of the Deployment, DaemonSet, StatefulSet, CronJob or Job that generated the name
-// pod.
+// pod. Kubernetes cuts the prefix of a generated name so that the whole has 63 characters, which removes the last
+// hyphen, and a part of the template's hash or of the scheduled time.
 func GetPodWorkload(pod []byte) []byte {
+	const maxNameLength, maxPrefixLength = 63, 58
+	if len(pod) != maxNameLength || pod[maxPrefixLength-1] == '-' ||
+		len(bytes.TrimLeft(pod[maxPrefixLength:], generatedAlphabet)) > 0 {
+		return trimPodSuffixes(pod)
+	}
+	prefix := pod[:maxPrefixLength]
+	if cronJob := trimSuffix(prefix, decimalDigits, 5, 8); len(cronJob) < len(prefix) { // Its name has at most 52.
+		return cronJob
+	}
+	return trimSuffix(prefix, generatedAlphabet, 1, 10)
+}
+
+// trimPodSuffixes is GetPodWorkload for a name that Kubernetes has not cut.
+func trimPodSuffixes(pod []byte) []byte {
 	owner := trimSuffix(pod, generatedAlphabet, 5, 5)
 	if len(owner) == len(pod) {
 		return trimSuffix(pod, decimalDigits, 1, 4) // A StatefulSet's ordinal.
@@ -19,8 +34,11 @@ func GetPodWorkload(pod []byte) []byte {
 	if deployment := trimTemplateHash(owner); len(deployment) < len(owner) {
 		return deployment
 	}
-	return trimSuffix(owner, decimalDigits, 8, 8) // A CronJob's scheduled time, in Unix minutes.
+	return TrimScheduledTime(owner)
 }
+
+// TrimScheduledTime removes the Unix minutes with which a CronJob ends the name of each Job.
+func TrimScheduledTime(job []byte) []byte { return trimSuffix(job, decimalDigits, 8, 8) }
 
 func trimTemplateHash(replicaSet []byte) []byte {
 	return trimSuffix(replicaSet, generatedAlphabet, 6, 10)
@@ -43,8 +61,21 @@ func IsClusterJob(job []byte) bool {
 		bytes.Contains(job, []byte("cadvisor"))
 }
 
+// SplitJob returns the service.namespace and the service.name that an exporter of remote write has joined to job.
+// namespace is empty unless job has one slash between two names.
+func SplitJob(job []byte) (namespace, service []byte) {
+	namespace, service, _ = bytes.Cut(job, []byte("/"))
+	if len(namespace) == 0 || len(service) == 0 || bytes.IndexByte(service, '/') >= 0 {
+		return nil, job
+	}
+	return namespace, service
+}
+
 // Subject finds the workload that a series of a cluster job describes. The zero value is empty.
 type Subject struct {
+	// HasRulesOf060 selects those of decoder version 5. It ignores job_name, and keeps the name of a pod that was cut.
+	HasRulesOf060 bool
+
 	controller, pod, exportedPod, composeService, containerName []byte
 }
 
@@ -60,6 +91,10 @@ func (s *Subject) AddLabel(key, value []byte) {
 		s.controller = value
 	case "replicaset":
 		s.controller = trimTemplateHash(value)
+	case "job_name":
+		if !s.HasRulesOf060 {
+			s.controller = TrimScheduledTime(value)
+		}
 	case "pod", "pod_name":
 		s.pod = value
 	case "exported_pod": // Without honor_labels, pod is the exporter's own.
@@ -80,6 +115,9 @@ func (s *Subject) GetWorkload() (service, host []byte) {
 		return s.composeService, s.containerName
 	default:
 		pod := selectFirst(s.exportedPod, s.pod)
+		if s.HasRulesOf060 {
+			return trimPodSuffixes(pod), pod
+		}
 		return GetPodWorkload(pod), pod
 	}
 }

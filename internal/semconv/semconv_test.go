@@ -167,7 +167,7 @@ func TestFindBodyLevel(t *testing.T) {
 		"GET /api/ALERT 200":                            LevelUnknown,
 		`{"level`:                                       LevelUnknown,
 	} {
-		if actual := FindBodyLevel([]byte(body), true); actual != expected {
+		if actual := FindBodyLevel([]byte(body), 6); actual != expected {
 			t.Errorf("FindBodyLevel(%q) = %v, expected %v", body, actual, expected)
 		}
 	}
@@ -180,7 +180,7 @@ func TestFunctionsOfRowsDoNotAllocate(t *testing.T) {
 		*resource.FindField(key) = text
 		span := Span{Name: resource.GetIdentity().Service, Kind: ParseGRPCCode(text) + int64(GetSamplingWeight(text))}
 		span.Classify()
-		GetLevel(FindBodyLevel(text, true).GetNumber(), text)
+		GetLevel(FindBodyLevel(text, 6).GetNumber(), text)
 	})
 	if allocationCount != 0 {
 		t.Errorf("allocation_count=%v, expected 0", allocationCount)

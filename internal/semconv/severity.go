@@ -70,33 +70,60 @@ func ParseLevel(text []byte) Level {
 	}
 }
 
+// ParseLoggedLevel is ParseLevel for the text of a record that decoderVersion reads. From version 6, it also has the
+// abbreviations of logrus, zerolog and Python's "%(levelname)-5.5s", and the names of .NET and winston.
+func ParseLoggedLevel(text []byte, decoderVersion int) Level {
+	if level := ParseLevel(text); level != LevelUnknown || decoderVersion < 6 || len(text) > len("warni") {
+		return level
+	}
+	var storage [maxFoldedLength]byte
+	switch string(foldName(&storage, text)) {
+	case "trac", "silly":
+		return LevelTrace
+	case "debu":
+		return LevelDebug
+	case "warni":
+		return LevelWarn
+	case "fail":
+		return LevelError
+	case "fata", "pani", "pnc", "criti":
+		return LevelFatal
+	default:
+		return LevelUnknown
+	}
+}
+
 // maxSearchedBytes is the length of the prefix of a body in which a level is found.
 const maxSearchedBytes = 2048
 
 // FindBodyLevel reads a klog header, a level in the header of a text line, or a JSON or logfmt field. A level name in
-// the message itself, as in "no error found", is not a level. hasRulesOf060 selects the rules of decoder version 5.
-func FindBodyLevel(body []byte, hasRulesOf060 bool) Level {
+// the message itself, as in "no error found", is not a level. A log entry must decode as it first did, so
+// the rules are those of decoderVersion.
+func FindBodyLevel(body []byte, decoderVersion int) Level {
 	body = body[:min(len(body), maxSearchedBytes)]
 	if len(body) > 0 && body[0] != '{' {
 		hasFields := bytes.IndexByte(body, '=') >= 0 || bytes.IndexByte(body, '{') >= 0
-		if level := findHeaderLevel(body, hasRulesOf060); level != LevelUnknown || !hasFields {
+		if level := findHeaderLevel(body, decoderVersion); level != LevelUnknown || !hasFields {
 			return level
 		}
 	}
-	if level := findFieldLevel(body, hasRulesOf060); level != LevelUnknown || !hasRulesOf060 {
+	if level := findFieldLevel(body, decoderVersion); level != LevelUnknown || decoderVersion < 5 {
 		return level
 	}
 	return findPinoLevel(body)
 }
 
 // findHeaderLevel returns the first level name in uppercase or in brackets among the words before any quoted text.
-// With skipsSentences, it omits those for which isInSentence holds.
-func findHeaderLevel(body []byte, skipsSentences bool) Level {
+// From decoderVersion 5, it omits those for which isInSentence holds.
+func findHeaderLevel(body []byte, decoderVersion int) Level {
 	const maxHeaderWords, maxHeaderBytes = 8, 128
 	if len(body) > 5 && body[5] == ' ' && parseDigits(body[1:5]) > 0 { // klog: Lmmdd.
 		if index := bytes.IndexByte([]byte("IWEF"), body[0]); index >= 0 {
 			return LevelInfo + Level(index)
 		}
+	}
+	if level := findPriorityLevel(body); level != LevelUnknown && decoderVersion >= 6 {
+		return level
 	}
 	start, wordCount := 0, 0
 	for start < min(len(body), maxHeaderBytes) && wordCount < maxHeaderWords && body[start] != '"' {
@@ -107,8 +134,12 @@ func findHeaderLevel(body []byte, skipsSentences bool) Level {
 			isPrefix := start == 0 && end < len(body) && body[end] == ':'
 			isColumn := start > 0 && body[start-1] == '\t' && end < len(body) && body[end] == '\t'
 			isValue := start > 0 && (body[start-1] == '=' || body[start-1] == '/')
-			if isBracketed || isPrefix || isColumn || word[len(word)-1]&lowercaseBit == 0 && !isValue {
-				if level := ParseLevel(word); level != LevelUnknown && (!skipsSentences || !isInSentence(body, start, end)) {
+			isUppercase := word[len(word)-1]&lowercaseBit == 0 && !isValue
+			if isBracketed || isPrefix || isColumn || isUppercase ||
+				decoderVersion >= 6 && isDelimited(body, start, end, wordCount == 1) {
+				// In uppercase, FAIL is the result of a test or a check.
+				if level := ParseLoggedLevel(word, decoderVersion); level != LevelUnknown && string(word) != "FAIL" &&
+					(decoderVersion < 5 || !isInSentence(body, start, end)) {
 					return level
 				}
 			}
@@ -116,6 +147,50 @@ func findHeaderLevel(body []byte, skipsSentences bool) Level {
 		start = max(end, start+1)
 	}
 	return LevelUnknown
+}
+
+// findPriorityLevel reads the "<priority>" with which a line of syslog or of a systemd service starts. Its lowest three
+// bits are the severity (RFC 5424, section 6.2.1).
+func findPriorityLevel(body []byte) Level {
+	const maxPriority = 191
+	if body[0] != '<' {
+		return LevelUnknown
+	}
+	priority, end := 0, 1
+	for ; end < min(len(body), len("<191")) && body[end]-'0' <= 9; end++ {
+		priority = 10*priority + int(body[end]-'0')
+	}
+	if end == 1 || end == len(body) || body[end] != '>' || priority > maxPriority {
+		return LevelUnknown
+	}
+	return [...]Level{
+		LevelFatal, LevelFatal, LevelFatal, LevelError, LevelWarn, LevelInfo, LevelInfo, LevelDebug,
+	}[priority%8]
+}
+
+// isDelimited reports whether the word body[start:end] is a column of a header in any case: "[error   ]", "[ warn]",
+// "|Error|", "<Error>", Apache's "[core:error]", or "12:00:00 fail: " if isFirstWord.
+func isDelimited(body []byte, start, end int, isFirstWord bool) bool {
+	before, after := start-1, end
+	for after < len(body) && body[after] == ' ' {
+		after++
+	}
+	if start == 0 || after == len(body) {
+		return false
+	}
+	for before > 0 && body[before] == ' ' {
+		before--
+	}
+	switch body[after] {
+	case ']':
+		return body[before] == '[' || body[start-1] == ':' && after == end
+	case '|':
+		return body[before] == '|'
+	case '>':
+		return body[start-1] == '<' && body[end] == '>' && start > 1 && body[start-2] == ' '
+	default:
+		return isFirstWord && body[start-1] == ' ' && body[end] == ':' && bytes.IndexByte(body[:start], ':') >= 0
+	}
 }
 
 // isInSentence reports whether the word body[start:end] continues several plain words, in a line without a time before it.
@@ -139,10 +214,15 @@ func isInSentence(body []byte, start, end int) bool {
 	return isPlain && plainCount > 1 && digitCount < minTimeDigitCount
 }
 
-// findFieldLevel returns the value of the first field with a level key. It ignores the contents of quoted values. With
-// hasRulesOf060, a less nested field with the same key replaces it, because the first can be that of an alert in the
+// findFieldLevel returns the value of the first field with a level key. It ignores the contents of quoted values. From
+// decoderVersion 5, a less nested field with the same key replaces it, because the first can be that of an alert in the
 // record, and the outermost fields of JSON can be LoggerFields, whose number counts only without a named level.
-func findFieldLevel(body []byte, hasRulesOf060 bool) (level Level) {
+// From version 6, their number also precedes a nested named level, and white space can surround a colon.
+func findFieldLevel(body []byte, decoderVersion int) (level Level) {
+	hasRulesOf060, valuePrefix := decoderVersion >= 5, `" `
+	if decoderVersion >= 6 {
+		valuePrefix = "\" \t\r\n"
+	}
 	var loggerFields LoggerFields
 	var levelKey []byte
 	depth, levelDepth, objectDepth := 0, 0, 1
@@ -156,6 +236,9 @@ func findFieldLevel(body []byte, hasRulesOf060 bool) (level Level) {
 		case '"':
 			end = skipQuoted(body, start)
 			key, separator = body[start:end], ':'
+			for decoderVersion >= 6 && end < len(body) && body[end] <= ' ' {
+				end++
+			}
 		case '{':
 			depth++
 		case '}':
@@ -163,14 +246,14 @@ func findFieldLevel(body []byte, hasRulesOf060 bool) (level Level) {
 		}
 		isKey := end < len(body) && body[end] == separator
 		if isKey && hasRulesOf060 && separator == ':' && depth == objectDepth && IsLoggerField(key[1:len(key)-1]) {
-			value := bytes.TrimLeft(body[end+1:], `" `)
+			value := bytes.TrimLeft(body[end+1:], valuePrefix)
 			if loggerFields.Add(key[1:len(key)-1], value[:skipValue(value)]); loggerFields.namedLevel != LevelUnknown {
 				return loggerFields.namedLevel
 			}
 		}
 		if isKey && IsLevelKey(key) {
-			value := bytes.TrimLeft(body[end+1:], `" `)
-			fieldLevel := ParseLevel(value[:skipWord(value, 0)])
+			value := bytes.TrimLeft(body[end+1:], valuePrefix)
+			fieldLevel := ParseLoggedLevel(value[:skipWord(value, 0)], decoderVersion)
 			if fieldLevel != LevelUnknown && (level == LevelUnknown || depth < levelDepth && bytes.Equal(key, levelKey)) {
 				if level, levelKey, levelDepth = fieldLevel, key, depth; depth <= 0 || !hasRulesOf060 {
 					break
@@ -178,6 +261,9 @@ func findFieldLevel(body []byte, hasRulesOf060 bool) (level Level) {
 			}
 		}
 		start = max(end, start+1)
+	}
+	if decoderVersion >= 6 && levelDepth > objectDepth {
+		return cmp.Or(loggerFields.GetLevel(), findPinoLevel(body), level)
 	}
 	return cmp.Or(level, loggerFields.GetLevel())
 }

@@ -72,12 +72,16 @@ type Assignment struct {
 }
 
 // JSONParser extracts the given paths, or all fields that are not in an array.
-type JSONParser struct{ Paths []Assignment }
+type JSONParser struct {
+	Paths         []Assignment
+	HasRulesOf060 bool // A path finds nothing in a line that is an array.
+}
 
 // LogfmtParser extracts the given keys, or all.
 type LogfmtParser struct {
 	Keys                 []Assignment
 	IsStrict, KeepsEmpty bool
+	HasRulesOf060        bool // A value with a control character keeps its escapes.
 }
 
 // RegexpParser extracts named groups.

@@ -120,7 +120,7 @@ func (p *fileParser) decodeFields(node *yaml.Node, destinations map[string]any) 
 		var err error
 		if destination, isKnown := destinations[key]; !isKnown {
 			err = fmt.Errorf("unknown key; expected one of %s", describeKeys())
-		} else if destination != nil {
+		} else if destination != nil && !isEmptyDuration(&value, destination) {
 			err = value.Decode(destination)
 		}
 		if err != nil {
@@ -129,6 +129,14 @@ func (p *fileParser) decodeFields(node *yaml.Node, destinations map[string]any) 
 		}
 	}
 	return isValid
+}
+
+// isEmptyDuration reports whether value is "" for a duration. The schema of PrometheusRule permits that, and its
+// operator takes it for absent.
+func isEmptyDuration(value *yaml.Node, destination any) bool {
+	_, isDuration := destination.(*commonmodel.Duration)
+	var text string
+	return isDuration && value.Decode(&text) == nil && text == ""
 }
 
 func (p *fileParser) parseDocument(node *yaml.Node) {

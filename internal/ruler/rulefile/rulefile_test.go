@@ -107,3 +107,12 @@ func TestLanguageIsDetectedOrReportedAsAmbiguous(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyFieldsAreAbsent(t *testing.T) {
+	const content = `groups: [{name: a, interval: "", query_offset: '', limit: null, labels: null, rules: [
+  {alert: A, record: "", expr: up == 0, for: "", keep_firing_for: "", labels: null, annotations: {}}]}]`
+	groups, err := Parse("rules.yaml", []byte(content), "", parser.NewParser(parser.Options{}))
+	if err != nil || groups[0].Interval != 0 || groups[0].Rules[0].For != 0 {
+		t.Errorf("groups=%v, error=%v", groups, err)
+	}
+}
