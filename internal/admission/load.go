@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -16,6 +17,8 @@ const (
 	// half of the SchedulerDelay that makes a node behind.
 	maxBusyWithRoom      = 0.8
 	caughtUpPollInterval = 100 * time.Millisecond
+	// MaxSenderLag bounds Load.SenderLag, and the effect of a sender with a wrong clock.
+	MaxSenderLag = 5 * time.Minute
 )
 
 // Cause is why a node is behind. The values are sent between nodes.
@@ -54,6 +57,9 @@ type Load struct {
 	Busy float64 `cbor:"6,keyasint,omitempty"`
 	// WakeupDelay is the recent measurement of the Cause SchedulerDelay. A request waits that long after each call.
 	WakeupDelay time.Duration `cbor:"7,keyasint,omitempty"`
+	// SenderLag is the recent mean of RecordSenderLag. Unlike the other fields, it still differs between saturated nodes.
+	// Senders that are late for their own reasons raise it on all nodes.
+	SenderLag time.Duration `cbor:"8,keyasint,omitempty"`
 }
 
 // IsBehind reports whether the node does not keep up with its writes. It then takes no work that can wait or move.
@@ -103,6 +109,34 @@ func (c *Controller) SetLoad(load Load) {
 	c.scheduler.isBehind.Store(load.IsBehind())
 }
 
+// RecordSenderLag adds the lag of a live batch that has reached this node as its leader, whether or not it is admitted.
+func (c *Controller) RecordSenderLag(lag time.Duration) {
+	if c != nil {
+		c.loads.senderLags.addSample(min(lag, MaxSenderLag))
+	}
+}
+
+// lagSum has the samples of RecordSenderLag since the last takeMean.
+type lagSum struct {
+	mutex sync.Mutex
+	total time.Duration
+	count int
+}
+
+func (s *lagSum) addSample(lag time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.total, s.count = s.total+lag, s.count+1
+}
+
+func (s *lagSum) takeMean() (mean time.Duration, hasSamples bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	mean, hasSamples = s.total/time.Duration(max(s.count, 1)), s.count > 0
+	s.total, s.count = 0, 0
+	return mean, hasSamples
+}
+
 // WaitUntilCaughtUp returns once the node of ctx is not behind, or after maxWait. Its error is that of ctx.
 func WaitUntilCaughtUp(ctx context.Context, maxWait time.Duration) error {
 	controller := getScope(ctx).request.controller
@@ -121,6 +155,7 @@ func WaitUntilCaughtUp(ctx context.Context, maxWait time.Duration) error {
 
 // loadTable has the last Load of this node and of all nodes.
 type loadTable struct {
-	own   atomic.Pointer[Load]
-	peers atomic.Pointer[receivedLoads]
+	own        atomic.Pointer[Load]
+	peers      atomic.Pointer[receivedLoads]
+	senderLags lagSum
 }

@@ -25,6 +25,8 @@ const (
 	recoveryDuration = 20 * time.Second
 	// minSyncMemory is how long an fsync describes the disk if no other follows.
 	minSyncMemory = time.Second
+	// senderLagMemory is how long the last batches describe the senders if no other follows.
+	senderLagMemory = 3 * time.Second
 )
 
 // causePolicy makes a node behind from when the average of its measurement reaches high, until it falls below low.
@@ -42,6 +44,8 @@ type loadSample struct {
 	elapsedTime time.Duration
 	values      [causeCount]float64
 	busy        float64 // See Load.Busy.
+	senderLag   time.Duration
+	hasBatches  bool // senderLag is their mean.
 }
 
 // loadFilter derives a Load from samples. Its zero value is that of an idle node.
@@ -49,7 +53,9 @@ type loadFilter struct {
 	elapsedTime, weightSum time.Duration
 	averages               [causeCount]movingAverage
 	isHigh                 [causeCount]bool
-	busy                   movingAverage
+	busy, senderLag        movingAverage
+	lastSenderLag          time.Duration // Of the last sample with batches, at the elapsedTime lastBatchAt.
+	lastBatchAt            time.Duration
 	recoveredAt            time.Duration // The elapsedTime from which Load.WasBehind is false.
 }
 
@@ -65,6 +71,12 @@ func (f *loadFilter) addSample(sample loadSample) (load Load) {
 		}
 	}
 	load.WakeupDelay = time.Duration(f.averages[SchedulerDelay].value * float64(time.Second))
+	if sample.hasBatches {
+		f.lastSenderLag, f.lastBatchAt = sample.senderLag, f.elapsedTime
+	} else if f.elapsedTime-f.lastBatchAt > senderLagMemory {
+		f.lastSenderLag = 0
+	}
+	load.SenderLag = time.Duration(f.senderLag.addSample(f.elapsedTime, causeAveragingTime, float64(f.lastSenderLag)))
 	load.WasBehind = f.elapsedTime < f.recoveredAt
 	load.Busy = max(f.busy.addSample(f.elapsedTime, loadAveragingTime, sample.busy), 0)
 	return load
@@ -113,6 +125,7 @@ func (m *LoadMonitor) Run(ctx context.Context, getMemtableFraction func() float6
 	for ctx.Err() == nil {
 		sample := m.controller.scheduler.measureProcessors()
 		sample.values[FullMemtables] = getMemtableFraction()
+		sample.senderLag, sample.hasBatches = m.controller.loads.senderLags.takeMean()
 		if last := m.lastSync.Load(); last != nil && time.Now().Before(last.expiresAt) {
 			sample.values[SyncDelay] = last.latency.Seconds()
 		}

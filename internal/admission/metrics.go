@@ -18,6 +18,7 @@ var (
 	panicsMetric         = newDescription("panics_total", "Panics that ended a request or a step instead of the node.")
 	behindMetric         = newDescription("behind", "Is 1 for the cause for which the node is behind.", "cause")
 	busyMetric           = newDescription("busy_ratio", "Recent share of the processors that ran other than background work.")
+	senderLagMetric      = newDescription("sender_lag_seconds", "Recent mean lag of the batches of the node's shards.")
 	extraAttemptsMetric  = newDescription("extra_attempts_total", "Requests to the retry budget.", "kind", "status")
 )
 
@@ -51,6 +52,7 @@ func (c *Controller) collectMetrics(output chan<- prometheus.Metric) {
 	}
 	load := c.GetLoad()
 	output <- prometheus.MustNewConstMetric(busyMetric, prometheus.GaugeValue, load.Busy)
+	output <- prometheus.MustNewConstMetric(senderLagMetric, prometheus.GaugeValue, load.SenderLag.Seconds())
 	for cause := NotBehind + 1; cause < causeCount; cause++ {
 		var value int64
 		if cause == load.Cause {

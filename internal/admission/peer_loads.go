@@ -24,13 +24,13 @@ type receivedLoads struct {
 	receivedAt time.Time
 }
 
-// EncodeLoads returns about 14 bytes for each node, because every response to a heartbeat has all of them.
+// EncodeLoads returns about 16 bytes for each node, because every response to a heartbeat has all of them.
 func EncodeLoads(loads map[model.NodeID]Load) (buffer []byte) {
 	countUnits := func(value float64) uint64 { return uint64(math.Round(value / encodedFractionUnit)) }
 	for id, load := range loads {
 		buffer = wire.AppendFlags(binary.LittleEndian.AppendUint64(buffer, uint64(id)), load.WasBehind)
 		buffer = wire.AppendUvarints(buffer, uint64(load.Cause), countUnits(load.Busy), countUnits(load.WaitingCount),
-			uint64(load.WakeupDelay/encodedDelayUnit))
+			uint64(load.WakeupDelay/encodedDelayUnit), uint64(load.SenderLag/encodedDelayUnit))
 	}
 	return buffer
 }
@@ -49,6 +49,7 @@ func (c *Controller) SetPeerLoads(encodedLoads []byte) {
 		load.Busy = float64(reader.ReadUvarint()) * encodedFractionUnit
 		load.WaitingCount = float64(reader.ReadUvarint()) * encodedFractionUnit
 		load.WakeupDelay = time.Duration(reader.ReadUvarint()) * encodedDelayUnit
+		load.SenderLag = time.Duration(reader.ReadUvarint()) * encodedDelayUnit
 		loads[id] = load
 	}
 	if reader.Err() == nil {

@@ -27,6 +27,9 @@ const (
 	// A node that is behind first defers its background work for minBehindTime. It then gives up one leadership in each
 	// behindTransferSpacing, within which the previous one shows in its load.
 	minBehindTime, behindTransferSpacing = 3 * time.Second, 3 * time.Second
+	// minDelayedTime replaces minBehindTime while only the scheduler is delayed, and no sender lags. The average of that
+	// delay needs about 5 s to fall after the pause of a merge or the end of a burst of reads.
+	minDelayedTime = 12 * time.Second
 	// transferSpacing is the time until the catalog has the new leader of a shard.
 	transferSpacing = 1500 * time.Millisecond
 	// maxCheapEntryCount is the unflushed log that a successor decodes in about half a second. A longer one is flushed
@@ -107,13 +110,24 @@ func (b *leadershipBalancer) update(ctx context.Context) {
 		return
 	}
 	for _, transfer := range placement.PlanTransfers(shards, candidates, b.canTransfer) {
-		if transfer.Source == self && (transfer.Reason != placement.ReasonBehind || now.Sub(b.caughtUpAt) >= minBehindTime) {
+		if transfer.Source == self && now.Sub(b.caughtUpAt) >= getMinBehindTime(transfer.Reason, load) {
 			shard := b.chooseShard(shards, transfer.Target)
 			needsFlush := b.countUnflushedEntries(shard) > maxCheapEntryCount
 			b.nextTransferAt.Store(nil)
 			b.transfers.Go(func() { b.executeTransfer(ctx, shard.ID, transfer, needsFlush) })
 		}
 	}
+}
+
+// getMinBehindTime returns for how long a node with load must have been behind before a transfer for reason.
+func getMinBehindTime(reason placement.TransferReason, load admission.Load) time.Duration {
+	switch {
+	case reason == placement.ReasonBehind && load.Cause == admission.SchedulerDelay:
+		return minDelayedTime
+	case reason == placement.ReasonBehind || reason == placement.ReasonLag:
+		return minBehindTime
+	}
+	return 0
 }
 
 // findHandoverReason returns why this node must lead no shard, or "". A leader that is cut off from the catalog commits
@@ -177,7 +191,8 @@ func (b *leadershipBalancer) recordLoss(shard model.ShardID) {
 	}
 	b.movedCounters.WithLabelValues(string(transfer.reason)).Inc()
 	b.client.options.Logger.Info("a leadership has moved", "shard", shard, "reason", transfer.reason,
-		"successor", successorName, "behind", load.Cause.String(), "busy_percent", int(100*load.Busy))
+		"successor", successorName, "behind", load.Cause.String(), "busy_percent", int(100*load.Busy),
+		"sender_lag", load.SenderLag.Round(time.Millisecond))
 }
 
 func (b *leadershipBalancer) listCandidates(
@@ -243,7 +258,7 @@ func (b *leadershipBalancer) executeTransfer(
 ) {
 	spacing, flushTimeout := transferSpacing, urgentFlushTimeout
 	switch transfer.Reason {
-	case placement.ReasonBehind:
+	case placement.ReasonLag, placement.ReasonBehind:
 		spacing = behindTransferSpacing
 	case placement.ReasonBalance:
 		flushTimeout = transferFlushTimeout

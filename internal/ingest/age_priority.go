@@ -42,15 +42,14 @@ func (p *agePriority) admitBatch(tenant string, batch batchAge, current pressure
 	defer p.mutex.Unlock()
 	lag := p.tenants[tenant].lag
 	priority := batch.getPriority(lag)
-	isLive := batch.isKnown && !batch.isBackfill
 	if current.level <= 0 || current.level < priority {
-		if isLive {
+		if batch.isLive() {
 			p.addLagLocked(tenant, batch.lag)
 		}
 		return nil
 	}
 	refusal := model.AsError(current.newRefusal())
-	if isLive {
+	if batch.isLive() {
 		// lag includes the delays of earlier retries, so a wait for all of the difference would leave the leader idle at
 		// times. A batch that is older than is typical gets less jitter. batch.age bounds both terms as in an exponential
 		// backoff, because other senders can be late for their own reasons, and the pressure can be brief.

@@ -18,6 +18,8 @@ type batchAge struct {
 	lag                 time.Duration // age, without the time for which a sender without watermarks can have been idle.
 }
 
+func (a batchAge) isLive() bool { return a.isKnown && !a.isBackfill }
+
 // estimateAge returns the age of a batch at now. getStream returns the state of its stream, or nil.
 func estimateAge(metadata *shard.Metadata, now time.Time, getStream func() *shard.Stream) batchAge {
 	watermarkAge := max(now.Sub(time.Unix(0, metadata.Watermark)), 0)

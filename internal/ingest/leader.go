@@ -87,6 +87,9 @@ func (s *Service) admitOnLeader(
 	ctx context.Context, ticket *admission.Request, window *congestionWindow, incomingBatch *routedBatch, age batchAge,
 ) error {
 	stream := &incomingBatch.Metadata.Stream
+	if age.isLive() {
+		s.options.Admission.RecordSenderLag(age.lag)
+	}
 	if err := checkBackpressure(stream.Tenant, s.options.Shards.GetBacklog(), s.getDiskUsage()); err != nil {
 		return err
 	}

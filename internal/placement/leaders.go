@@ -21,6 +21,12 @@ const (
 	catchUpTime = 10 * time.Second
 	// A node keeps its last leadership for minLastShardTime, because that shard may overload any node.
 	minLastShardTime = time.Minute
+	// The senders of a leader lag more than those of a node with room from a difference of minLagToRoom. For any other node,
+	// the difference must be minLagDifference, and one part in lagDifferenceDivisor of the leader's lag.
+	minLagToRoom, minLagDifference, lagDifferenceDivisor = time.Second, 5 * time.Second, 4
+	// From minComparedBusy, a successor for balance must be less busy by minBusyDifference, which is about one shard. From
+	// minComparedWakeupDelay, it must also have no longer a delay. Equal counts are no aim between unequal nodes.
+	minComparedBusy, minBusyDifference, minComparedWakeupDelay = 0.6, 0.1, 4 * time.Millisecond
 )
 
 // TransferReason is why a leadership moves. It is a metric label.
@@ -29,7 +35,8 @@ type TransferReason string
 // The reasons, from the most urgent.
 const (
 	ReasonExcess  TransferReason = "excess"  // The leader has over maxShareRatio times its share.
-	ReasonBehind  TransferReason = "behind"  // The leader is behind.
+	ReasonLag     TransferReason = "lag"     // The leader is behind, and its senders lag more than the successor's.
+	ReasonBehind  TransferReason = "behind"  // The leader is behind, and the successor has room.
 	ReasonBalance TransferReason = "balance" // The successor still has no more leaderships per core afterwards.
 )
 
@@ -38,7 +45,7 @@ type Candidate struct {
 	ID        model.NodeID
 	CoreCount int
 	Load      admission.Load
-	// IsRepairing means that the node has returned, and its rollups are not complete yet.
+	// IsRepairing means that the node has returned, and its rollups are not complete yet. It gets only ReasonLag.
 	IsRepairing bool
 	// SettledTime is the time since the node got a leadership, or became a candidate.
 	SettledTime time.Duration
@@ -62,6 +69,9 @@ func (l *leaderState) getCountPerCore(addedCount int) float64 {
 
 func (l *leaderState) getMaxCount() int { return int(math.Ceil(maxShareRatio * l.share)) }
 
+// getLagStep orders nodes by their lag, coarsely enough that noise does not decide.
+func (l *leaderState) getLagStep() time.Duration { return l.Load.SenderLag / minLagDifference }
+
 // PlanTransfers returns at most one Transfer from and one to each of candidates. Every node calls it with nearly the same
 // arguments and executes its own, so that several do not choose one target. canTransfer reports whether a voter can
 // succeed the leader of a shard now.
@@ -74,13 +84,13 @@ func PlanTransfers(
 	isSaturated := 2*countMatches(candidates, func(c Candidate) bool { return c.Load.WasBehind }) > len(candidates)
 	targets := map[model.NodeID]*leaderState{}
 	for _, leader := range leaders {
-		if !leader.IsRepairing && leader.SettledTime >= minSettleTime {
+		if leader.SettledTime >= minSettleTime {
 			targets[leader.ID] = leader
 		}
 	}
 	slices.SortFunc(leaders, func(a, b *leaderState) int {
 		return cmp.Or(compareFlags(b.Load.IsBehind(), a.Load.IsBehind()),
-			cmp.Compare(b.getCountPerCore(0), a.getCountPerCore(0)), cmp.Compare(a.ID, b.ID))
+			cmp.Compare(b.getLagStep(), a.getLagStep()), cmp.Compare(b.getCountPerCore(0), a.getCountPerCore(0)), cmp.Compare(a.ID, b.ID))
 	})
 	for _, source := range leaders {
 		var best *leaderState
@@ -131,30 +141,51 @@ func findReason(source, target *leaderState, isSaturated bool) TransferReason {
 	isFairer := target.getCountPerCore(1) <= source.getCountPerCore(-1)
 	evensShares := isFairer && float64(len(source.shards)) > source.share && float64(len(target.shards)) < target.share &&
 		(!target.Load.WasBehind || isSaturated && (isBehind || !target.Load.IsBehind()))
+	canShed := isBehind && len(target.shards) < target.getMaxCount() &&
+		(len(source.shards) > 1 || source.SettledTime >= minLastShardTime)
 	switch {
-	case evensShares && len(source.shards) > source.getMaxCount():
+	case evensShares && len(source.shards) > source.getMaxCount() && !target.IsRepairing:
 		return ReasonExcess
 	case isBehind && source.SettledTime < catchUpTime:
 		return ""
-	case isBehind && target.Load.HasRoom() && len(target.shards) < target.getMaxCount() &&
-		(len(source.shards) > 1 || source.SettledTime >= minLastShardTime):
-		return ReasonBehind
-	case target.SettledTime < minSettleTime+time.Duration(target.Load.Busy*float64(settleTimePerBusy)):
+	case canShed && canReduceLag(source, target):
+		return ReasonLag
+	case target.IsRepairing || !target.Load.HasRoom():
 		return ""
-	case len(target.shards) == 0 && target.Load.IsBehind(): // It sustains no leadership, and would return this one.
-		return ""
-	case isBehind && evensShares: // No node has room, as without a zone.
+	case canShed:
 		return ReasonBehind
-	case isFairer && target.Load.HasRoom():
+	case isFairer && isLessLoaded(target.Load, source.Load) &&
+		target.SettledTime >= minSettleTime+time.Duration(target.Load.Busy*float64(settleTimePerBusy)):
 		return ReasonBalance
 	}
 	return ""
 }
 
+// canReduceLag also accepts a target without room, as when a zone is missing. The lags then show which nodes have the least
+// capacity for their shards, whether they are slower, have busier shards, or do more other work.
+func canReduceLag(source, target *leaderState) bool {
+	difference := source.Load.SenderLag - target.Load.SenderLag
+	switch {
+	case target.Load.HasRoom():
+		return difference >= minLagToRoom
+	case target.SettledTime < catchUpTime:
+		return false
+	case target.Load.WasBehind && len(target.shards) == 0: // It has no lag because it sustains no leadership.
+		return false
+	}
+	return difference >= max(minLagDifference, source.Load.SenderLag/lagDifferenceDivisor)
+}
+
+func isLessLoaded(target, source admission.Load) bool {
+	return (target.Busy < minComparedBusy || target.Busy+minBusyDifference <= source.Busy) &&
+		target.WakeupDelay <= max(minComparedWakeupDelay, source.WakeupDelay)
+}
+
 // compareTargets orders the successors of one leader, the best first.
 func compareTargets(a, b *leaderState) int {
 	return cmp.Or(compareFlags(b.Load.HasRoom(), a.Load.HasRoom()), compareFlags(a.Load.IsBehind(), b.Load.IsBehind()),
-		cmp.Compare(a.getCountPerCore(1), b.getCountPerCore(1)), cmp.Compare(a.ID, b.ID))
+		cmp.Compare(a.getLagStep(), b.getLagStep()), cmp.Compare(a.getCountPerCore(1), b.getCountPerCore(1)),
+		cmp.Compare(a.ID, b.ID))
 }
 
 // compareFlags orders false before true.

@@ -65,10 +65,13 @@ func (s *leaderSimulation) updateLoad(node *Candidate, leaderCount int) {
 		speed *= factor
 	}
 	rateRatio, hasLag := max(speed-followerCost, 0)/(leadershipCost*float64(leaderCount)), false
+	node.Load.SenderLag = 0
 	for _, shard := range s.shards {
 		if shard.Leader == node.ID {
-			s.lagSeconds[shard.ID] = max(s.lagSeconds[shard.ID]+(1-rateRatio)*stepDuration.Seconds(), 0)
+			s.lagSeconds[shard.ID] = min(max(s.lagSeconds[shard.ID]+(1-rateRatio)*stepDuration.Seconds(), 0),
+				admission.MaxSenderLag.Seconds())
 			s.maxLagSeconds, hasLag = max(s.maxLagSeconds, s.lagSeconds[shard.ID]), hasLag || s.lagSeconds[shard.ID] > 0
+			node.Load.SenderLag += time.Duration(s.lagSeconds[shard.ID] * float64(time.Second) / float64(leaderCount))
 		}
 	}
 	busy := min((followerCost+leadershipCost*float64(leaderCount))/speed, 1)
@@ -135,19 +138,38 @@ func TestLeadersAreBalancedThroughoutAZoneOutage(t *testing.T) {
 			})
 			s.electAmong(rand.New(rand.NewPCG(1, 2)), isRunning)
 			s.run(time.Minute)
-			s.expectCounts(t, "without the zone", 5, 7)
+			s.expectCounts(t, "without the zone", 4, 7)
 			s.candidates = append(s.candidates, lostNodes...)
-			if transferCount := s.run(time.Minute); transferCount > 0 {
-				t.Errorf("transfer_count=%d while the zone repairs, expected 0", transferCount)
+			isLagging := slices.ContainsFunc(s.candidates, func(node Candidate) bool { return node.Load.SenderLag > 0 })
+			transferCount := s.run(time.Minute)
+			if (transferCount > 0) != isLagging {
+				t.Errorf("transfer_count=%d while the zone repairs, and is_lagging=%t", transferCount, isLagging)
 			}
 			for index := range s.candidates {
 				s.candidates[index].IsRepairing, s.speeds[s.candidates[index].ID] = false, 1
 			}
-			if transferCount := s.run(5 * time.Minute); transferCount > 40 {
-				t.Errorf("transfer_count=%d after the return, expected about the 32 that the zone had", transferCount)
+			if transferCount += s.run(5 * time.Minute); transferCount > 2*32 {
+				t.Errorf("transfer_count=%d after the return, expected at most twice the 32 that the zone had", transferCount)
 			}
 			s.expectCounts(t, "after the return", 3, 5)
 		})
+	}
+}
+
+// No node has room, and some are slower or own busier rollups, so equal counts would leave those with a growing lag.
+func TestLagIsSharedBetweenUnequalNodesWithoutAZone(t *testing.T) {
+	for seed := range uint64(20) {
+		s, random := newLeaderSimulation(t, 24), rand.New(rand.NewPCG(seed, 5))
+		isRunning := func(id model.NodeID) bool { return id%3 != 1 }
+		s.candidates = slices.DeleteFunc(s.candidates, func(node Candidate) bool { return !isRunning(node.ID) })
+		for rank, index := range random.Perm(len(s.candidates)) {
+			s.speeds[s.candidates[index].ID] = 0.62 + 0.02*float64(rank) // The mean is 5% above the demand.
+		}
+		s.electAmong(random, isRunning)
+		transferCount := s.run(3 * time.Minute)
+		if s.maxLagSeconds > 20 || transferCount > 60 {
+			t.Errorf("seed=%d: max_lag_seconds=%.0f after transfer_count=%d", seed, s.maxLagSeconds, transferCount)
+		}
 	}
 }
 
@@ -170,7 +192,7 @@ func TestSlowNodeShedsOnlyWhatItCannotSustain(t *testing.T) {
 	}{
 		{1, time.Hour, 4, 4, 0}, {0.6, time.Hour, 4, 4, 0},
 		// It sheds more than necessary until its senders have caught up.
-		{0.45, 15 * time.Second, 0, 2, 4}, {0.45, 2 * time.Minute, 2, 2, 2}, {0.45, time.Hour, 2, 2, 0},
+		{0.45, 15 * time.Second, 0, 2, 4}, {0.45, 2 * time.Minute, 1, 2, 2}, {0.45, time.Hour, 1, 2, 0},
 		{0.1, time.Hour, 0, 0, 2}, {1, 2 * time.Minute, 4, 4, 4},
 	} {
 		s.speeds[1] = phase.speed
@@ -207,8 +229,9 @@ func TestLagStaysShortWhileHostsWithholdProcessors(t *testing.T) {
 func TestTransfersEndForAnyCoreCounts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := newLeaderSimulation(t, rapid.IntRange(3, 12).Draw(t, "node_count"))
+		maxCoreCount := rapid.SampledFrom([]int{4, 8, 64}).Draw(t, "max_core_count")
 		for index := range s.candidates {
-			s.candidates[index].CoreCount = rapid.IntRange(1, 64).Draw(t, "core_count")
+			s.candidates[index].CoreCount = rapid.IntRange(1, maxCoreCount).Draw(t, "core_count")
 		}
 		s.expectTransfersToEnd(t)
 	})
@@ -216,7 +239,7 @@ func TestTransfersEndForAnyCoreCounts(t *testing.T) {
 
 // The small nodes have no capacity, so each shard brings the large one a backlog of many minutes.
 func TestTransfersEndAfterInheritedBacklogs(t *testing.T) {
-	for _, coreCounts := range [][]int{{1, 1, 5}, {1, 1, 7}, {1, 1, 1, 1, 12}} {
+	for _, coreCounts := range [][]int{{1, 1, 5}, {1, 1, 7}, {1, 1, 1, 1, 12}, {1, 1, 1, 1, 7}, {1, 1, 7, 1}} {
 		s := newLeaderSimulation(t, len(coreCounts))
 		for index, coreCount := range coreCounts {
 			s.candidates[index].CoreCount = coreCount
@@ -225,21 +248,46 @@ func TestTransfersEndAfterInheritedBacklogs(t *testing.T) {
 	}
 }
 
-// expectTransfersToEnd permits transfers for 10 minutes, plus the time in which a node reduces a backlog, because it
-// takes no further leadership until then.
-func (s *leaderSimulation) expectTransfersToEnd(t rapid.TB) {
-	for remainingTime := 10 * time.Minute; remainingTime > 0 && s.elapsedTime < 48*time.Hour; {
-		previousLags := maps.Clone(s.lagSeconds)
-		s.run(stepDuration)
-		if !slices.ContainsFunc(s.shards, func(shard *catalog.Shard) bool {
-			return s.lagSeconds[shard.ID] < previousLags[shard.ID]
-		}) {
-			remainingTime -= stepDuration
-		}
+// hasRoomForAllShards reports whether each shard can get a voter as its leader, such that all nodes keep room and their
+// limits. It is a bipartite matching by augmenting paths.
+func (s *leaderSimulation) hasRoomForAllShards() bool {
+	capacities, assigned := map[model.NodeID]int{}, map[model.NodeID][]*catalog.Shard{}
+	for _, node := range buildLeaderStates(s.shards, s.candidates) {
+		capacities[node.ID] = min(int(max(0.8*float64(node.CoreCount)/4-followerCost, 0)/leadershipCost), node.getMaxCount())
 	}
-	if transferCount := s.run(10 * time.Minute); transferCount > 0 {
-		t.Fatalf("transfer_count=%d until elapsed_time=%s, with leader_counts=%v",
-			transferCount, s.elapsedTime, s.countLeaderships())
+	var assignShard func(*catalog.Shard, map[model.NodeID]bool) bool
+	assignShard = func(shard *catalog.Shard, isVisited map[model.NodeID]bool) bool {
+		for _, id := range shard.Voters {
+			if isVisited[id] {
+				continue
+			}
+			if isVisited[id] = true; len(assigned[id]) < capacities[id] {
+				assigned[id] = append(assigned[id], shard)
+				return true
+			}
+			for index, other := range assigned[id] {
+				if assignShard(other, isVisited) {
+					assigned[id][index] = shard
+					return true
+				}
+			}
+		}
+		return false
+	}
+	return !slices.ContainsFunc(s.shards, func(shard *catalog.Shard) bool { return !assignShard(shard, map[model.NodeID]bool{}) })
+}
+
+// expectTransfersToEnd permits lasting transfers only if the nodes lack the room for all shards. They then take turns with
+// the shards that none sustains, which limits the lag.
+func (s *leaderSimulation) expectTransfersToEnd(t rapid.TB) {
+	s.run(30 * time.Minute)
+	transferCount, maxCount := s.run(10*time.Minute), 0
+	if !s.hasRoomForAllShards() {
+		maxCount = 20 * len(s.candidates)
+	}
+	if transferCount > maxCount {
+		t.Fatalf("transfer_count=%d in 10 minutes, expected at most %d, with leader_counts=%v",
+			transferCount, maxCount, s.countLeaderships())
 	}
 }
 
