@@ -86,6 +86,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Slow and stalled disks](slow-disks.md)
 - [Placing by load and capacity](weighted-placement.md) ([superseded](one-load-signal.md))
 - [One load signal](one-load-signal.md)
+- [A slow node forwards its investigations](forwarding-from-slow-nodes.md)
 - [A zone outage at full size](zone-outage-at-full-size.md)
 
 ## Parts and tiers

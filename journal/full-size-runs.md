@@ -64,3 +64,27 @@ The restart of all nodes was not repeated.
 
 **Question.** What do the nodes do in the 90 s after a zone returns? Five nodes on one machine do not show that delay. And what do wide faults cost with 4,000 services, for which no figure exists?
 Two systems of the size of run 3 run side by side, one for each question.
+
+**Result** (aab704bd, seeds 503 and 509). The hosts withheld 6% of the CPU time. The 4.4 billion records of the first system were counted exactly; those of the second were not counted.
+Both show one loop, which run 3 had mostly escaped: a late record makes every request a search, the searches take 12 to 15 CPU slots from ticks and ingest, and the next record is later.
+
+| With 200 users; the zone was cut off 65 s after the onset of twelve incidents | Senders' largest lag | Refused or failed, in periods of 20 s | Ticks |
+|---|---|---|---|
+| 3 minutes without a zone | 87 s | 51 to 78% | 45 to 58 s |
+| 2 minutes from its return | 90 s | 56%, falling to 10% | |
+| 2.5 minutes from a crash of all nodes, which began with a lag of 41 s | 81 s | 92 to 100% | |
+
+| Wide faults, 200 mixed requests | p99, s | Right | Lagging | Wrong | Refused | Projections, % |
+|---|---|---|---|---|---|---|
+| Before any | 4.4 | 197 | 3 | 0 | 0 | 20 |
+| `shared_database`, 15 s after the onset | 19 | 125 | 37 | 38 | 0 | 21 |
+| 30 s | None | 170 | 0 | 26 | 4 | 19 |
+| 100 s | 19 | 116 | 0 | 84 | 0 | 47 |
+| `dns`, 15 s | 17 | 110 | 24 | 66 | 0 | |
+| 30 s | None | 59 | 0 | 83 | 58 | |
+| 100 s | None | 79 | 0 | 72 | 49 | |
+
+Ticks took 10 to 55 s and 3 to 6 cores during those faults. No fleet-wide answer was right during either: the record blamed a resolver for the database's fault. The first right scoped answers came after 37 and 89 s.
+In the deep call graph even a healthy fleet is slow, because scopes have up to 250 services, and each healthy scope is a search.
+
+**Huge pages remain undecided.** `MADV_COLLAPSE` on half of the nodes converted only 12 to 30% of the heap on 11 of those 12, because the memory was fragmented. Their CPU time then fell no more clearly than that of the others.
