@@ -68,34 +68,41 @@ func (c *Controller) ListPeerLoads() map[model.NodeID]Load {
 	return nil
 }
 
-// ListReadLoads returns a number for each node by which reads choose among replicas: Load.Busy, and more if it is behind.
+// ListReadLoads returns a number for each node by which reads choose among replicas: Load.Busy, and more if it is behind
+// or its Load.WakeupDelay is an outlier.
 func (c *Controller) ListReadLoads() map[model.NodeID]float64 {
-	const behindLoad = 0.35
-	loads := map[model.NodeID]float64{}
-	for id, load := range c.ListPeerLoads() {
-		if loads[id] = load.Busy; load.IsBehind() {
+	const behindLoad, delayPerLoad = 0.35, 20 * time.Millisecond
+	peerLoads, loads := c.ListPeerLoads(), map[model.NodeID]float64{}
+	_, outlierDelay := rankWakeupDelays(peerLoads)
+	for id, load := range peerLoads {
+		loads[id] = load.Busy + min(float64(max(load.WakeupDelay-outlierDelay, 0))/float64(delayPerLoad), 1)
+		if load.IsBehind() {
 			loads[id] += behindLoad
 		}
 	}
 	return loads
 }
 
-// ListFasterNodes returns the nodes that would finish a request of this node sooner, including the round trip to them.
-// They are the faster half of the cluster, so that the forwarded requests overload none.
-func (c *Controller) ListFasterNodes() (ids []model.NodeID) {
+// rankWakeupDelays returns the median Load.WakeupDelay of loads, and the delay from which a node is an outlier.
+func rankWakeupDelays(loads map[model.NodeID]Load) (medianDelay, outlierDelay time.Duration) {
 	// Healthy four-core machines have up to 3 ms at the full load. See journal/forwarding-from-slow-nodes.md.
-	const minOwnDelay, minDelayRatio = 4 * time.Millisecond, 2
-	ownDelay, loads := c.GetLoad().WakeupDelay, c.ListPeerLoads()
-	if ownDelay < minOwnDelay || len(loads) == 0 {
-		return nil
-	}
+	const minOutlierDelay, minDelayRatio = 4 * time.Millisecond, 2
 	delays := make([]time.Duration, 0, len(loads))
 	for _, load := range loads {
 		delays = append(delays, load.WakeupDelay)
 	}
-	slices.Sort(delays)
-	medianDelay := delays[(len(delays)-1)/2]
-	if ownDelay < minDelayRatio*medianDelay {
+	if slices.Sort(delays); len(delays) > 0 {
+		medianDelay = delays[(len(delays)-1)/2]
+	}
+	return medianDelay, max(minOutlierDelay, minDelayRatio*medianDelay)
+}
+
+// ListFasterNodes returns the nodes that would finish a request of this node sooner, including the round trip to them.
+// They are the faster half of the cluster, so that the forwarded requests overload none.
+func (c *Controller) ListFasterNodes() (ids []model.NodeID) {
+	loads := c.ListPeerLoads()
+	medianDelay, outlierDelay := rankWakeupDelays(loads)
+	if c.GetLoad().WakeupDelay < outlierDelay {
 		return nil
 	}
 	for id, load := range loads {

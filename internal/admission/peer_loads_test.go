@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -34,5 +35,17 @@ func TestOnlyAnOutlierHasFasterNodes(t *testing.T) {
 		if actual := slices.Sorted(slices.Values(controller.ListFasterNodes())); !slices.Equal(actual, testCase.expected) {
 			t.Errorf("%s: faster_nodes=%v, expected %v", testCase.name, actual, testCase.expected)
 		}
+	}
+}
+
+func TestReadLoadRisesWithAnOutlyingWakeupDelay(t *testing.T) {
+	controller, loads := NewController(Options{ProcessorCount: 4}), map[model.NodeID]Load{}
+	for index, millis := range []time.Duration{0, 1, 2, 3, 14, 55} {
+		loads[model.NodeID(index)] = Load{WakeupDelay: millis * time.Millisecond}
+	}
+	controller.SetPeerLoads(EncodeLoads(loads))
+	expected := map[model.NodeID]float64{0: 0, 1: 0, 2: 0, 3: 0, 4: 0.5, 5: 1}
+	if actual := controller.ListReadLoads(); !maps.Equal(actual, expected) {
+		t.Errorf("read_loads=%v, expected %v", actual, expected)
 	}
 }
