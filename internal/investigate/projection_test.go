@@ -541,3 +541,32 @@ func TestPrefetchEvidenceReadsTheCurrentRowsOfLaterProjections(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRollupsCanAnswerTheSpanComparisonsOfAProjection(t *testing.T) {
+	fleet := findScenario("failing dependency").fleet
+	fleet.instrumentation, fleet.window = peerNames, 3*time.Minute
+	fleet.generateRows()
+	f := newAnalyzedFleet(t, &fleet)
+	f.runTick(fleet.window)
+	result := f.project(Request{
+		Service: "storefront", Current: f.getWindow(61*time.Second, 117*time.Second),
+		Baseline: f.getWindow(-148*time.Second, -103*time.Second),
+	})
+	comparisonCount := 0
+	for _, evidence := range result.Causes[0].Evidence {
+		var request query.Request
+		if err := json.Unmarshal(evidence.Query, &request); err != nil {
+			t.Fatal(err)
+		} else if request.Signal != model.Traces || len(request.Aggregates) == 0 {
+			continue
+		}
+		comparisonCount++
+		if !request.IsIndexable() || int64(request.Start)%(10*second) != 0 || int64(request.End)%(10*second) != 0 {
+			t.Errorf("query=%s needs rows", evidence.Query)
+		}
+	}
+	if figure := result.Causes[0].Figures[0]; comparisonCount < 4 || figure.Current < 10*figure.Baseline {
+		t.Errorf("comparison_count=%d, figure=%+v, expected the fault and the impact in both windows",
+			comparisonCount, figure)
+	}
+}

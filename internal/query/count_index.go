@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -41,6 +42,8 @@ const (
 	CountByTemplate                       // Log records.
 	CountByLevel                          // Log records, by a name that semconv.ParseLevel accepts, or "unknown".
 	CountByOutcome                        // Spans, by kind and outcome.
+	// CountByOperation is CountByOutcome, and also by operation and peer, with the durations.
+	CountByOperation
 )
 
 // CountRequest selects counts.
@@ -56,13 +59,16 @@ type CountRequest struct {
 
 // Count is the number of some records.
 type Count struct {
-	TimeNanos   int64  // In the same step as the records.
-	Value       string // The host, the template or the level.
-	IsError     bool   // With CountByOutcome, that is semconv.OutcomeFailed.
-	IsRejected  bool
-	SpanKind    int64
-	RecordCount int64
-	CellIndex   int // For a caller that has chosen the cells.
+	TimeNanos int64  // In the same step as the records.
+	Value     string // The host, the template, the level or the operation.
+	Peer      string
+	// DurationNanos is a total of whole microseconds. Counts that differ only in their outcome have theirs in any one.
+	DurationNanos int64
+	IsError       bool // With CountByOutcome, that is semconv.OutcomeFailed.
+	IsRejected    bool
+	SpanKind      int64
+	RecordCount   int64
+	CellIndex     int // For a caller that has chosen the cells.
 }
 
 // SetCountIndex makes queries with at least minRowCount rows use index. It must precede the first query.
@@ -79,11 +85,17 @@ func (r *Request) IsIndexable() bool {
 // chooseCountField returns the field whose counts can answer source, or 0.
 func chooseCountField(source *scan.Shape) CountField {
 	conditions, fields := slices.Clone(source.Conditions), slices.Clone(source.Grouping.GroupBy)
+	var hasDuration bool
 	for _, measure := range source.Grouping.Measures {
-		if measure.Op != OpCount || measure.Field != "" {
+		isDuration := (measure.Op == OpSum || measure.Op == OpAvg) && measure.Field == kernel.FieldDurationMicros
+		if isDuration && dependsOnOutcome(source, measure.Conditions) ||
+			!isDuration && (measure.Op != OpCount || measure.Field != "") {
 			return 0
 		}
-		conditions = append(conditions, measure.Conditions...)
+		conditions, hasDuration = append(conditions, measure.Conditions...), hasDuration || isDuration
+	}
+	if hasDuration {
+		fields = append(fields, kernel.FieldOperation)
 	}
 	var hasErrorTest bool
 	for _, condition := range conditions {
@@ -112,9 +124,20 @@ func chooseCountField(source *scan.Shape) CountField {
 		return CountByLevel
 	case source.Signal == model.Traces && !hasErrorTest && usesOnly(block.ColumnKind, kernel.FieldOutcome):
 		return CountByOutcome
+	case source.Signal == model.Traces && !hasErrorTest &&
+		usesOnly(block.ColumnKind, kernel.FieldOutcome, kernel.FieldOperation, kernel.FieldPeer):
+		return CountByOperation
 	default:
 		return 0
 	}
+}
+
+// dependsOnOutcome reports whether the outcome of a span decides its group in source, or whether a measure with
+// measureConditions includes it.
+func dependsOnOutcome(source *scan.Shape, measureConditions []kernel.Condition) bool {
+	isOfOutcome := func(condition kernel.Condition) bool { return condition.Field == kernel.FieldOutcome }
+	return slices.Contains(source.Grouping.GroupBy, kernel.FieldOutcome) ||
+		slices.ContainsFunc(source.Conditions, isOfOutcome) || slices.ContainsFunc(measureConditions, isOfOutcome)
 }
 
 // countPartRows returns the number of rows of tenant and signal in the parts of units.
@@ -151,8 +174,10 @@ func (e *Engine) visitUnitCounts(
 	ctx context.Context, snapshot catalog.Snapshot, step *dispatch.Plan, request CountRequest,
 	visit func(service string, counts []Count) error,
 ) (omittedRanges []model.TimeRange, isCounted bool, err error) {
-	if e.countIndex == nil || request.Field == 0 ||
-		step.RemainingTimes.IsEmpty() && e.countPartRows(step.Units, snapshot.Tenant, request.Signal) < e.minIndexedRows {
+	// The index has a service on one node, but its newest rows can be on every node.
+	isNarrower := len(request.Services) == 1 && len(step.Units) > 1
+	if e.countIndex == nil || request.Field == 0 || !isNarrower && step.RemainingTimes.IsEmpty() &&
+		e.countPartRows(step.Units, snapshot.Tenant, request.Signal) < e.minIndexedRows {
 		return nil, false, nil
 	}
 	const maxOmittedRanges = 256 // A scan compares each row with each gap between them.
@@ -203,10 +228,9 @@ func (c *coordinator) aggregateCounts(
 // convertCounts returns rows for counts, and the number of records that each stands for.
 func convertCounts(request *CountRequest, service string, counts []Count) (source *block.Block, weights []uint32) {
 	const statusError = 2
-	textColumn := block.ColumnTemplate
-	if request.Field == CountByLevel {
-		textColumn = block.ColumnSeverityText
-	}
+	textColumn := cmp.Or(map[CountField]string{
+		CountByLevel: block.ColumnSeverityText, CountByOperation: block.ColumnName,
+	}[request.Field], block.ColumnTemplate)
 	source = &block.Block{Signal: request.Signal, Columns: []block.Column{
 		{Name: block.ColumnOrigin, Type: block.Bytes}, {Name: block.ColumnStatus},
 		{Name: textColumn, Type: block.String}, {Name: block.ColumnTime},
@@ -241,6 +265,29 @@ func convertCounts(request *CountRequest, service string, counts []Count) (sourc
 			weights, source.RowCount = append(weights, uint32(min(remaining, math.MaxUint32))), source.RowCount+1
 		}
 	}
+	if request.Field == CountByOperation {
+		source.Columns = append(source.Columns, convertOperations(counts)...)
+	}
 	source.SortColumns()
 	return source, weights
+}
+
+// convertOperations returns the columns that give the rows of convertCounts the peers and the durations of counts.
+func convertOperations(counts []Count) []block.Column {
+	newTextColumn := func(field semconv.SpanField) block.Column {
+		return block.Column{Name: block.AttributePrefix + semconv.SpanKeys[field][0], Type: block.String}
+	}
+	durations := block.Column{Name: block.ColumnDuration}
+	peers, receipts := newTextColumn(semconv.FieldPeerService), newTextColumn(semconv.FieldMessagingOperation)
+	receipts.Dictionary.Append([]byte("receive")) // Such a span has its peer whatever its kind and name.
+	for index, count := range counts {
+		if index == 0 || count.Peer != counts[index-1].Peer {
+			peers.Dictionary.Append([]byte(count.Peer))
+		}
+		for remaining := count.RecordCount; remaining > 0; remaining -= math.MaxUint32 {
+			peers.Codes, receipts.Codes = append(peers.Codes, uint32(peers.Dictionary.Len()-1)), append(receipts.Codes, 0)
+			durations.Ints, count.DurationNanos = append(durations.Ints, count.DurationNanos), 0
+		}
+	}
+	return []block.Column{durations, peers, receipts}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/segment"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 	"github.com/epochstore/epochstore/internal/rpc"
-	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 const (
@@ -87,7 +86,7 @@ func selectCountTables(countRequest *query.CountRequest) Request {
 	tables := [...]summary.Tables{
 		query.CountByStatus: summary.Activity, query.CountByHost: summary.Instances,
 		query.CountByTemplate: summary.Templates, query.CountByLevel: summary.Activity,
-		query.CountByOutcome: summary.Operations,
+		query.CountByOutcome: summary.Operations, query.CountByOperation: summary.Operations,
 	}
 	request := Request{
 		Services: countRequest.Services, Tables: tables[countRequest.Field], Signals: []model.Signal{countRequest.Signal},
@@ -144,10 +143,12 @@ func clipGrids(grids summary.Grids, times model.TimeRange) (clippedGrids summary
 func listCounts(
 	decodedSummary *summary.Summary, grids summary.Grids, request *query.CountRequest,
 ) (counts []query.Count, err error) {
-	if request.Field == query.CountByLevel {
+	switch request.Field {
+	case query.CountByLevel:
 		return listLevelCounts(decodedSummary, grids, request)
-	} else if request.Field == query.CountByOutcome {
-		return listOutcomeCounts(decodedSummary, grids)
+	case query.CountByOutcome, query.CountByOperation:
+		return listOperationCounts(decodedSummary, grids, request)
+	default:
 	}
 	signal := request.Signal
 	addCount := func(cellIndex int, value string, isError bool, recordCount int64) {
@@ -194,27 +195,6 @@ func listCounts(
 	return counts, nil
 }
 
-func listOutcomeCounts(decodedSummary *summary.Summary, grids summary.Grids) (counts []query.Count, _ error) {
-	for _, operation := range decodedSummary.Operations {
-		// The first and the last value also stand for invalid kinds, and the first for those of an overflow.
-		if operation.Kind <= semconv.KindUnspecified || operation.Kind > semconv.KindConsumer {
-			return nil, query.ErrNotIndexed
-		}
-		for index, cell := range operation.Cells {
-			for _, count := range [...]query.Count{
-				{RecordCount: cell.Count - cell.FailureCount - cell.RejectionCount},
-				{RecordCount: cell.FailureCount, IsError: true}, {RecordCount: cell.RejectionCount, IsRejected: true},
-			} {
-				if count.RecordCount > 0 {
-					count.TimeNanos, count.SpanKind, count.CellIndex = grids.GetCellTimes(index).Start, operation.Kind, index
-					counts = append(counts, count)
-				}
-			}
-		}
-	}
-	return counts, nil
-}
-
 // storedTimes describes the cells of a piecesRequest on their owners.
 type storedTimes struct {
 	Missing segment.TimeSet `cbor:"1,keyasint"` // Would be derived from rows.
@@ -227,6 +207,10 @@ func (s *Store) findStoredTimes(
 	current, byNode := s.placement.getAssignment(), map[model.Peer][]scope{}
 	for _, selectedScope := range request.listScopes(snapshot.Tenant) {
 		owner := current.findOwner(selectedScope.Partition)
+		// Visit reads a replica of this node first, and a request reaches a standby because the owner is slow.
+		if r := s.replicas[selectedScope.Partition].Load(); r != nil && s.assessReplica(r) == replicaReady {
+			owner = s.options.Transport.Self()
+		}
 		if owner.ID == 0 {
 			return total, query.ErrNotIndexed
 		}

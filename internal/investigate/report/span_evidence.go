@@ -57,10 +57,8 @@ func selectRequests(scope *localize.Scope, service string) spanSelection {
 	return spanSelection{service: service, isInternal: findings != nil && findings.HasInternalRequests}
 }
 
-func (s spanSelection) listFilters() []query.Filter {
-	if s.field != "" {
-		return []query.Filter{FilterEqual("service", s.service), {Field: s.field, Op: query.OpExists}}
-	}
+// filterKinds selects the spans of the service of s that have its kinds.
+func (s spanSelection) filterKinds() []query.Filter {
 	kinds := []string{"server", "consumer", "unspecified"}
 	if s.isOutbound {
 		kinds = []string{"client", "producer", "unspecified"}
@@ -70,7 +68,14 @@ func (s spanSelection) listFilters() []query.Filter {
 	if s.example != nil && uint64(s.example.Kind) < uint64(len(semconv.SpanKindNames)) {
 		kinds = []string{semconv.SpanKindNames[s.example.Kind]}
 	}
-	filters := []query.Filter{FilterEqual("service", s.service), {Field: "kind", Op: query.OpIn, Value: kinds}}
+	return []query.Filter{FilterEqual("service", s.service), {Field: "kind", Op: query.OpIn, Value: kinds}}
+}
+
+func (s spanSelection) listFilters() []query.Filter {
+	if s.field != "" {
+		return []query.Filter{FilterEqual("service", s.service), {Field: s.field, Op: query.OpExists}}
+	}
+	filters := s.filterKinds()
 	if s.isInternal && !s.isOutbound && s.example == nil {
 		filters = append(filters, query.Filter{Field: "parent_span_id", Op: query.OpExists, Value: false})
 	}
@@ -185,12 +190,30 @@ func computeMean(q *Query, countColumn, meanColumn int) float64 {
 	return total / sumColumn(q, countColumn)
 }
 
+// describeSpanFigure returns the start of the name of the figure of a symptom of spans, its unit, and the outcome whose
+// share it is, or else semconv.OutcomeOK.
+func describeSpanFigure(kind detect.Kind) (name, unit string, outcome semconv.Outcome) {
+	switch kind {
+	case detect.Failures:
+		return "share of failed ", detect.UnitRatio, semconv.OutcomeFailed
+	case detect.Rejections:
+		return "share of rejected ", detect.UnitRatio, semconv.OutcomeRejected
+	case detect.Latency:
+		return "mean duration of ", detect.UnitMillis, semconv.OutcomeOK
+	default:
+		return "rate of ", detect.UnitPerSecond, semconv.OutcomeOK
+	}
+}
+
 // planSpans returns one measurement for each of listGroups(separator).
 func (p *CausePlan) planSpans(
 	spans spanSelection, kind detect.Kind, windows callgraph.Windows, separator *attribution.Separator,
 ) (measurements []measurement) {
 	request, groups := query.Request{Signal: model.Traces, Filter: spans.listFilters()}, listGroups(separator)
 	isWeighted, subject := (kind == detect.Failures || kind == detect.Rejections) && p.hasSamplingWeights(), "Count"
+	if p.Projection != nil && len(groups) == 1 && !isWeighted && spans.isInRollups() {
+		return []measurement{p.planRolledUpSpans(spans, kind, windows)}
+	}
 	for _, group := range groups {
 		count := query.Aggregate{Op: query.OpCount, Filter: group.filters}
 		if isWeighted { // A sampler can prefer failures.
@@ -199,15 +222,7 @@ func (p *CausePlan) planSpans(
 		request.Aggregates = append(request.Aggregates, count,
 			query.Aggregate{Op: query.OpAvg, Field: "duration_ns", Filter: group.filters})
 	}
-	name, unit, outcome := "rate of ", detect.UnitPerSecond, semconv.OutcomeOK
-	switch kind {
-	case detect.Failures:
-		name, unit, outcome = "share of failed ", detect.UnitRatio, semconv.OutcomeFailed
-	case detect.Rejections:
-		name, unit, outcome = "share of rejected ", detect.UnitRatio, semconv.OutcomeRejected
-	case detect.Latency:
-		name, unit = "mean duration of ", detect.UnitMillis
-	}
+	name, unit, outcome := describeSpanFigure(kind)
 	var statusFields []string
 	if outcome != semconv.OutcomeOK {
 		statusFields = listStatusFields()

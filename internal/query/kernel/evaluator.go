@@ -98,6 +98,8 @@ func (e *Evaluator) locate(column *block.Column, rows []uint32) (positions, valu
 func (e *Evaluator) resolve(f *field, source *block.Block, rows []uint32) vector {
 	if f.isOutcome {
 		return e.resolveOutcomes(source, rows)
+	} else if f.isPeer {
+		return e.resolvePeers(source, rows)
 	}
 	e.vector.ids, e.vector.values = resizeAndClear(e.vector.ids, len(rows)), append(e.vector.values[:0], f.fallback)
 	e.arena = e.arena[:0]
@@ -206,7 +208,7 @@ func (e *Evaluator) resolveIntegers(column *block.Column, derive deriveFunc, row
 
 // findNumberColumns returns the columns of f if they hold its values as they are, and all of them are numbers.
 func (e *Evaluator) findNumberColumns(f *field, source *block.Block) (columns []block.Column, ok bool) {
-	if f.isSpanStart || e.findStaleFlags(f, source) != nil {
+	if f.isSpanStart || f.isPeer || e.findStaleFlags(f, source) != nil {
 		return nil, false
 	}
 	for _, fieldLayer := range f.layers {

@@ -51,6 +51,7 @@ type field struct {
 	// isSpanStart selects time minus duration instead of the layers, which then only name the columns.
 	isSpanStart bool
 	isOutcome   bool // It selects semconv.GetOutcome in the same way.
+	isPeer      bool // It selects semconv.Span.Classify in the same way.
 	// isMeasurement states that a staleness marker has no such value. See Evaluator.MasksStaleValues.
 	isMeasurement bool
 }
@@ -305,6 +306,12 @@ func parseField(signal model.Signal, name string) (*field, error) {
 		return outcomeField, nil
 	case name == FieldSamplingWeight && signal == model.Traces:
 		return samplingWeightField, nil
+	case name == FieldOperation && signal == model.Traces:
+		return operationField, nil
+	case name == FieldPeer && signal == model.Traces:
+		return peerField, nil
+	case name == FieldDurationMicros && signal == model.Traces:
+		return durationMicrosField, nil
 	}
 	for _, intrinsic := range intrinsicFields[signal] {
 		if intrinsic.name == name {

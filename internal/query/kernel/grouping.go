@@ -228,7 +228,7 @@ func (e *Evaluator) resolveInputs(a *Aggregation, source *block.Block, rows, wei
 	for index := range a.measures {
 		input := &g.inputs[index]
 		e.resolveInput(&a.measures[index], source, rows, input)
-		for position := 0; weights != nil && position < len(rows); position++ {
+		for position := 0; weights != nil && a.measures[index].Op == OpCount && position < len(rows); position++ {
 			input.values = append(input.values, int64(weights[rows[position]]))
 		}
 	}
@@ -331,8 +331,9 @@ func (e *Evaluator) AggregateInBatches(
 	return err
 }
 
-// Aggregate returns the partial result of rows, which is not empty. weights, which needs every measure to be a count,
-// is the number of records that each row of source stands for. It fails if several rows need too much memory.
+// Aggregate returns the partial result of rows, which is not empty. weights is the number of records that each row
+// of source stands for. With it, every measure is a count, or the sum or the mean of a field that has the total of
+// those records. It fails if several rows need too much memory.
 func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights []uint32) (partial []byte, ok bool) {
 	const maxInputCount = 1 << 20
 	if len(rows)*len(a.measures) > maxInputCount {
@@ -364,6 +365,9 @@ func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights
 				state.addGroup()
 				if kind := state.getInputKind(kinds); state.Op != OpIncrease {
 					state.add(0, kind, end-first, g.values)
+					if weights != nil && state.Op != OpCount && kind != inputAbsent {
+						state.counts[0] = sumWeights(weights, rows, g.order[first:end])
+					}
 				} else if kind != inputAbsent {
 					state.points[0].addPoints(kind, g.values, source.GetTimes(), rows, g.order[first:end])
 				}
@@ -374,6 +378,14 @@ func (e *Evaluator) Aggregate(a *Aggregation, source *block.Block, rows, weights
 		partial, g.partial = append(partial, data...), data
 	})
 	return partial, ok
+}
+
+// sumWeights returns the total weight of the elements of rows at positions.
+func sumWeights(weights, rows, positions []uint32) (total uint64) {
+	for _, position := range positions {
+		total += uint64(weights[rows[position]])
+	}
+	return total
 }
 
 // splitInputKinds divides an entry of grouping.keys.
