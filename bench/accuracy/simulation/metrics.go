@@ -24,6 +24,9 @@ type MetricNames struct {
 	poolUsage, poolLimit, poolWaitCount string
 }
 
+// GetServerDuration returns the name of the histogram of requests, or "".
+func (m *MetricNames) GetServerDuration() string { return m.serverDuration }
+
 // OpenTelemetryMetrics follows the semantic conventions.
 var OpenTelemetryMetrics = &MetricNames{
 	Convention: "opentelemetry", routeKey: "http.route", statusKey: "http.response.status_code", peerKey: "server.address",

@@ -71,7 +71,7 @@ func List(options Options) (cases []Case, _ error) {
 
 // Names has the name of each suite.
 var Names = []string{
-	"families", "triggers", "null", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
+	"families", "triggers", "null", "named", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
 	"shortened", "injected", "loadgen", "cluster", "sources", "heldout-faults", "heldout-triggers", "heldout-null",
 	"young", "young-fleet", "quiet",
 }
@@ -88,6 +88,8 @@ func (o Options) listSuite(name string) ([]Case, error) {
 		return o.listGenerated(slices.Concat(family.Loads, family.Outcomes)), nil
 	case "null":
 		return o.listGenerated(append(family.ListHealthy(), family.HarmlessChanges)), nil
+	case "named":
+		return o.listGenerated(family.Named), nil
 	case "large":
 		return o.listGenerated(family.Large), nil
 	case "ambiguous":
