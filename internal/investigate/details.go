@@ -9,7 +9,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
-	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
@@ -120,11 +119,10 @@ func (a *detectionStage) needsDailyHistory() bool {
 
 // readDetails runs the detailStep with the request's metric and the progress of the services of task.
 func (a *detectionStage) readDetails(ctx context.Context, task servicesTask) (_ []*detect.Findings, err error) {
-	task.Metric, task.Change = a.request.Symptom.Metric, metrics.NamedChange{Labels: a.request.Symptom.Labels, Ratio: a.request.Symptom.Ratio}
 	if task.Progress, err = a.loadProgress(ctx, task.Services); err != nil {
 		return nil, err
 	}
-	return detailStep.runOnOwners(ctx, a.reader, task)
+	return a.runDetailStep(ctx, task)
 }
 
 // findTenantStart sets a.tenantStart if the scope has only logs, which start inside the timeline. A service

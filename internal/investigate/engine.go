@@ -104,6 +104,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		suspectStep.register(e)
 		vectorStep.register(e)
 		healthStep.register(e)
+		namedStep.register(e)
 		screenStep.register(e)
 		detailStep.register(e)
 		boundsStep.register(e)

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/named"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
@@ -70,31 +71,116 @@ func describeNamedChange(symptom client.NamedSymptom) string {
 	}
 }
 
-// findNamedServices finds the services in scope whose current records can have the symptom's fields or metric.
-// It scans records only if the rollups leave more than smallScopeSize services, or lack the metric.
-func (a *namedStage) findNamedServices(ctx context.Context) (err error) {
-	symptom := a.request.Symptom
-	if symptom.IsZero() || len(a.scope.Services) == 0 {
-		return nil
-	}
-	services := a.scope.ListServices()
-	if symptom.Metric == "" {
-		a.namedServices, err = a.screenDurations(ctx, services)
-		if err != nil || len(a.namedServices) <= smallScopeSize {
-			return err
-		}
-		services = a.namedServices
-	} else if len(services) <= smallScopeSize {
-		if a.namedServices, err = a.findHealthMetricServices(ctx, services); err != nil || len(a.namedServices) > 0 {
-			return err
-		}
-	}
-	a.namedServices, err = a.rankNamedServices(ctx, services)
-	return err
+// namedScreening is the outcome of the screens of a scope.
+type namedScreening struct {
+	// suspects are Suspect or Undecided, and at most smallScopeSize.
+	suspects []named.Screen
+	// absentServices have the records of the symptom, but not the symptom.
+	absentServices []string
+	// omittedCount is the number of further services that can have it.
+	omittedCount int
 }
 
-// rankNamedServices returns up to smallScopeSize of the sorted services, by their current records with the symptom.
-func (a *namedStage) rankNamedServices(ctx context.Context, services []string) (ranked []string, _ error) {
+// findNamedServices finds the services in scope that can have the symptom.
+func (a *namedStage) findNamedServices(ctx context.Context) (err error) {
+	if a.request.Symptom.IsZero() || len(a.scope.Services) == 0 {
+		return nil
+	} else if a.screening, err = a.screenNamedSymptom(ctx); err != nil {
+		return err
+	}
+	for _, screen := range a.screening.suspects {
+		a.namedServices = append(a.namedServices, screen.Service)
+	}
+	if a.screening.omittedCount == 0 {
+		return nil
+	}
+	examined := slices.Concat(a.namedServices, a.screening.absentServices)
+	gap := fmt.Sprintf("The symptom %s was examined in only %d of %d services.", formatNamedSymptom(a.request.Symptom),
+		len(examined), len(examined)+a.screening.omittedCount)
+	if slices.Contains(examined, a.scope.Root) {
+		a.notes = append(a.notes, gap+" They include "+a.scope.Root+".")
+	} else {
+		a.omissions = append(a.omissions, gap)
+	}
+	return nil
+}
+
+// screenNamedSymptom reads the rollups of the scope, and the recent rows of the services that those leave Undecided.
+func (a *scopeReader) screenNamedSymptom(ctx context.Context) (namedScreening, error) {
+	services := a.scope.ListServices()
+	layout, _ := a.layOutNamedCells()
+	return readOnce(ctx, func(ctx context.Context) (screening namedScreening, _ error) {
+		screens, err := a.screenRollups(ctx, a.request.Symptom, services)
+		if err != nil {
+			return screening, err
+		} else if screens, screening.omittedCount, err = a.limitScreens(ctx, screens); err != nil {
+			return screening, err
+		}
+		scan := namedScan{a, map[string]*named.Screen{}}
+		for index := range screens {
+			if screens[index].Outcome == named.Undecided {
+				scan.screens[screens[index].Service] = &screens[index]
+			}
+		}
+		err = scan.decideScreens(ctx)
+		for _, screen := range screens {
+			if screen.Outcome == named.Absent {
+				screening.absentServices = append(screening.absentServices, screen.Service)
+			} else if screen.Outcome != named.NoRecords {
+				screening.suspects = append(screening.suspects, screen)
+			}
+		}
+		return screening, err
+	}, namedStep.method, services, layout)
+}
+
+// limitScreens keeps up to smallScopeSize of the screens that need rows, and counts the omitted ones that can have the
+// symptom. It prefers the requested service, and then the clearest suspects. Where the rollups show that the requested
+// service has the records, that decides, and no other Undecided one is kept.
+func (a *scopeReader) limitScreens(
+	ctx context.Context, screens []named.Screen,
+) (kept []named.Screen, omittedCount int, err error) {
+	var suspects []named.Screen
+	var undecided []string
+	hasRootRecords := false
+	for _, screen := range screens {
+		hasRootRecords = hasRootRecords || screen.Service == a.scope.Root && screen.HasRecords
+		if screen.Outcome == named.Suspect {
+			suspects = append(suspects, screen)
+		} else if screen.Outcome == named.Undecided {
+			undecided = append(undecided, screen.Service)
+		}
+	}
+	if len(suspects)+len(undecided) <= smallScopeSize {
+		return screens, 0, nil
+	}
+	slices.SortStableFunc(suspects, func(left, right named.Screen) int {
+		return cmp.Compare(right.Symptom.Evidence, left.Symptom.Evidence)
+	})
+	var ranked []string
+	for _, screen := range suspects {
+		ranked = append(ranked, screen.Service)
+	}
+	if hasRootRecords {
+		omittedCount = len(undecided)
+		undecided = slices.DeleteFunc(undecided, func(name string) bool { return name != a.scope.Root })
+		omittedCount -= len(undecided)
+	} else if len(undecided) > 0 {
+		undecided, err = a.rankNamedServices(ctx, undecided)
+	}
+	ranked = append(ranked, undecided...)
+	if index := slices.Index(ranked, a.scope.Root); index > 0 {
+		ranked = slices.Insert(slices.Delete(ranked, index, index+1), 0, a.scope.Root)
+	}
+	omittedCount, ranked = omittedCount+max(len(ranked)-smallScopeSize, 0), ranked[:min(len(ranked), smallScopeSize)]
+	return slices.DeleteFunc(screens, func(screen named.Screen) bool {
+		return screen.Outcome != named.Absent && !slices.Contains(ranked, screen.Service)
+	}), omittedCount, err
+}
+
+// rankNamedServices returns those of the sorted services that have the records of the symptom, by the number of current
+// ones that match. Beyond smallScopeSize it omits those without any, apart from the requested one.
+func (a *scopeReader) rankNamedServices(ctx context.Context, services []string) (ranked []string, _ error) {
 	symptom := a.request.Symptom
 	request := query.Request{
 		Signal: getNamedSignal(symptom), Filter: listSelectiveFilters(symptom), GroupBy: []string{"service"},
@@ -107,31 +193,49 @@ func (a *namedStage) rankNamedServices(ctx context.Context, services []string) (
 		request.Filter = append(request.Filter, filterIn("service", services))
 	}
 	// With whole cells, a query.CountIndex leaves no edge to scan.
-	rows, err := a.queryRows(ctx, request, a.layOutCurrentCells().getBounds())
+	rows, err := a.queryRows(ctx, request, detailPrecision.layOutCells(a.windows).getWindows().current)
 	slices.SortStableFunc(rows, func(left, right query.Row) int { return cmp.Compare(right.Values[0], left.Values[0]) })
 	for _, row := range rows {
-		if row.Values[0] == 0 && len(ranked) >= smallScopeSize {
-			break // The remaining services have no current record with the symptom.
-		}
 		name, _ := row.Group[0].(string)
-		if _, exists := slices.BinarySearch(services, name); exists {
+		isNeeded := row.Values[0] > 0 || len(ranked) < smallScopeSize || name == a.scope.Root
+		if _, exists := slices.BinarySearch(services, name); exists && isNeeded {
 			ranked = append(ranked, name)
 		}
 	}
-	if len(ranked) > smallScopeSize {
-		a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s was examined in only %d of %d services.",
-			formatNamedSymptom(symptom), smallScopeSize, len(ranked)))
-	}
-	return ranked[:min(len(ranked), smallScopeSize)], err
+	return ranked, err
 }
 
-// listSelectiveFilters is report.ListPopulationFilters without the fields that every span has, whose filters
-// would keep a query.CountIndex from answering.
+// listSelectiveFilters is report.ListPopulationFilters without the fields that every span has, and the body of
+// logs. Their filters would keep a query.CountIndex from answering.
 func listSelectiveFilters(symptom client.NamedSymptom) []query.Filter {
 	return slices.DeleteFunc(report.ListPopulationFilters("", symptom.Filter), func(filter query.Filter) bool {
+		if getNamedSignal(symptom) == model.Logs {
+			return filter.Field == block.ColumnBody
+		}
 		return getNamedSignal(symptom) == model.Traces &&
 			slices.Contains([]string{block.ColumnStatus, block.ColumnKind, block.ColumnDuration}, filter.Field)
 	})
+}
+
+// runDetailStep runs task, and adds the request's metric for its suspects, whose points need a scan.
+func (a *detectionStage) runDetailStep(ctx context.Context, task servicesTask) ([]*detect.Findings, error) {
+	tasks := []servicesTask{task, task}
+	tasks[0].Services, tasks[1].Services = nil, nil
+	tasks[1].Metric, tasks[1].Change = a.request.Symptom.Metric, getNamedChange(a.request.Symptom)
+	for _, name := range task.Services {
+		if tasks[1].Metric != "" && slices.Contains(a.namedServices, name) {
+			tasks[1].Services = append(tasks[1].Services, name)
+		} else {
+			tasks[0].Services = append(tasks[0].Services, name)
+		}
+	}
+	tasks = slices.DeleteFunc(tasks, func(part servicesTask) bool { return len(part.Services) == 0 })
+	findings := make([][]*detect.Findings, len(tasks))
+	err := admission.ForEach(ctx, len(tasks), len(tasks), func(ctx context.Context, index int) (err error) {
+		findings[index], err = detailStep.runOnOwners(ctx, a.reader, tasks[index])
+		return err
+	})
+	return slices.Concat(findings...), err
 }
 
 // examineNamedSymptom tests the filter of the symptom. The detailStep has tested a metric.
@@ -144,7 +248,7 @@ func (a *namedStage) examineNamedSymptom(ctx context.Context) (err error) {
 		services, err = a.examineNamedFilter(ctx)
 	}
 	a.hasUnreadHistory = a.hasUnreadHistory || len(services) > 0 && a.hasRecordsBefore(a.getRawLookbackStart())
-	if a.namedServices = slices.Concat(a.namedServices, a.screenedServices); len(a.namedServices) == 0 {
+	if a.namedServices = slices.Concat(a.namedServices, a.screening.absentServices); len(a.namedServices) == 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.",
 			getNamedSignal(symptom), formatNamedSymptom(symptom)))
 	}
@@ -163,7 +267,7 @@ func (a *namedStage) examineNamedFilter(ctx context.Context) (suspects []string,
 		return shares.seriesByService[name][0].Sum(timeline.GetCurrent()).Weight == 0
 	})
 	suspects = slices.DeleteFunc(slices.Clone(a.namedServices), func(name string) bool {
-		return isShareNegligible(shares.seriesByService[name][0][timeline.CurrentStart:])
+		return named.IsShareNegligible(shares.seriesByService[name][0][timeline.CurrentStart:])
 	})
 	if len(suspects) == 0 {
 		return nil, nil
@@ -183,8 +287,7 @@ func (a *namedStage) examineNamedFilter(ctx context.Context) (suspects []string,
 		if symptom.Name = formatNamedSymptom(a.request.Symptom); symptom.IsSignificant() {
 			symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
 			a.scope.AddSymptom(symptom)
-		} else if allShares.Sum(changepoint.Interval{End: timeline.CurrentStart}).Weight == 0 &&
-			allShares.Sum(timeline.GetCurrent()).Sum > 0 {
+		} else if named.LacksBaseline(timeline, allShares) {
 			a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s has no baseline in %s.", symptom.Name, name))
 		}
 	}

@@ -1,98 +1,188 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 
 	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
-	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
+	"github.com/epochstore/epochstore/internal/investigate/named"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// A scan of records runs on every node. The current rollups show which services need one for a named symptom.
+// A scan of rows runs on every node, so the owners of the rollups screen each service for a named symptom first.
 
-// isShareNegligible reports whether no baseline can make a rise of the shares of the current cells.
-func isShareNegligible(shares changepoint.Series) bool {
-	// Fewer records can lack a symptom that has started before them and is still going on.
-	const minRecordCount = 100
-	return shares.Sum(changepoint.Interval{End: len(shares)}).Weight >= minRecordCount &&
-		!slices.ContainsFunc(shares, func(share changepoint.Sample) bool {
-			return share.Sum > 0 && share.Sum >= detect.NamedShareTest.MinDifference*share.Weight
-		})
+var namedStep = remoteStep[named.Screen]{"investigate.named.1", reader.screenNamedRollups}
+
+// namedTask is the Argument of the namedStep.
+type namedTask struct {
+	Symptom json.RawMessage `cbor:"1,keyasint"` // A client.NamedSymptom.
+	// FirstRecentCell is the first cell that a search without followUp.readsHistory reads.
+	FirstRecentCell int `cbor:"2,keyasint"`
+	// ScannedCellCount is the length of Screen.Populations.
+	ScannedCellCount int `cbor:"3,keyasint"`
 }
 
-// layOutCurrentCells returns the cells that the details have in the current window.
-func (a *scopeReader) layOutCurrentCells() cellLayout {
-	layout := detailPrecision.layOutCells(a.windows)
-	for ; layout.CurrentStart > 0; layout.Grids = layout.Grids[1:] {
-		layout.CurrentStart -= layout.Grids[0].CellCount
-	}
-	return layout
-}
-
-// selectByRollups returns the sorted services for whose current tables isSelected is true.
-func (a *scopeReader) selectByRollups(
-	ctx context.Context, services []string, tables summary.Tables, isSelected func(*summary.Summary) bool,
-) ([]string, error) {
-	task := servicesTask{Services: services, Layout: a.layOutCurrentCells()}
-	names, err := mapRollups(ctx, a.reader, task, tables, func(rollups *summary.Summary) []string {
-		if isSelected(rollups) {
-			return []string{rollups.Service}
+// layOutNamedCells returns the cells of the namedStep, and the last of those, whose rows are scanned for an Undecided
+// filter. On an open timeline these include the finest cells before the current window.
+func (a *scopeReader) layOutNamedCells() (layout, scanned cellLayout) {
+	layout = detailPrecision.extendTo(day).layOutCells(a.windows)
+	for scanned = layout; scanned.CurrentStart > 0; scanned.Grids = scanned.Grids[1:] {
+		first := scanned.Grids[0]
+		if layout.IsOpen && first.CellCount == scanned.CurrentStart && first.StepNanos == summary.BucketNanos {
+			break
 		}
-		return nil
+		scanned.CurrentStart -= first.CellCount
+	}
+	return layout, scanned
+}
+
+// screenRollups returns the screen of each of services for symptom, sorted by service.
+func (a *scopeReader) screenRollups(
+	ctx context.Context, symptom client.NamedSymptom, services []string,
+) ([]named.Screen, error) {
+	encodedSymptom, err := json.Marshal(symptom)
+	if err != nil {
+		return nil, fmt.Errorf("encode the symptom: %w", err)
+	}
+	layout, scanned := a.layOutNamedCells()
+	argument := namedTask{Symptom: encodedSymptom, ScannedCellCount: scanned.Grids.CountCells()}
+	if layout.IsOpen {
+		history := changepoint.Interval{End: layout.CurrentStart}
+		argument.FirstRecentCell = layout.buildTimeline().FindCell(history, a.getRawLookbackStart())
+	}
+	task := servicesTask{Services: services, Layout: layout, Argument: wire.Marshal(argument)}
+	screens, err := namedStep.dispatchTask(ctx, a.reader, task, stragglerDelay)
+	slices.SortFunc(screens, func(left, right named.Screen) int { return strings.Compare(left.Service, right.Service) })
+	return screens, err
+}
+
+func (r reader) screenNamedRollups(ctx context.Context, task servicesTask) ([]named.Screen, error) {
+	var argument namedTask
+	var symptom client.NamedSymptom
+	if err := wire.Unmarshal(task.Argument, &argument); err != nil {
+		return nil, err
+	} else if err := json.Unmarshal(argument.Symptom, &symptom); err != nil {
+		return nil, fmt.Errorf("decode the symptom: %w", err)
+	}
+	if task.isSmall() {
+		ctx = admission.WithoutQueueing(ctx)
+	}
+	if symptom.Metric == "" {
+		return r.screenCounts(ctx, task, argument, symptom)
+	}
+	timeline := task.Layout.buildTimeline()
+	return mapRollups(ctx, r, task, summary.Health, func(rollups *summary.Summary) named.Screen {
+		screen := named.Screen{Service: rollups.Service}
+		hasPoints := func(cell summary.ActivityCell) bool { return cell.PointCount > 0 }
+		if slices.ContainsFunc(rollups.Activity[timeline.CurrentStart:], hasPoints) {
+			screen.Outcome = named.Undecided
+			screen.TestHealthMetric(timeline, rollups.HealthMetrics, symptom.Metric, getNamedChange(symptom))
+		}
+		return screen
 	})
-	return slices.Sorted(slices.Values(slices.Concat(names...))), err
+}
+
+func getNamedChange(symptom client.NamedSymptom) metrics.NamedChange {
+	return metrics.NamedChange{Labels: symptom.Labels, Ratio: symptom.Ratio}
+}
+
+// countScreen screens services for the filter of a symptom.
+type countScreen struct {
+	namedTask
+	symptom             client.NamedSymptom
+	timeline            *changepoint.Timeline
+	matches, population *query.CountFilter
+	field               query.CountField // Of the counts that are read.
+	minNanos            int64            // See findMinDuration.
+}
+
+func (r reader) screenCounts(
+	ctx context.Context, task servicesTask, argument namedTask, symptom client.NamedSymptom,
+) (screens []named.Screen, err error) {
+	signal := getNamedSignal(symptom)
+	c := countScreen{namedTask: argument, symptom: symptom, timeline: task.Layout.buildTimeline()}
+	if c.matches, err = r.Queries.CompileCountFilter(signal, symptom.Filter); err != nil {
+		return nil, err
+	} else if c.population, err = r.Queries.CompileCountFilter(signal, listSelectiveFilters(symptom)); err != nil {
+		return nil, err
+	}
+	c.field = cmp.Or(c.matches.Field, c.population.Field, query.CountByStatus)
+	tables := summary.Activity
+	if c.minNanos = findMinDuration(symptom); c.minNanos > 0 && c.field == query.CountByStatus {
+		tables |= summary.Operations
+	}
+	var mutex sync.Mutex
+	request := query.CountRequest{Signal: signal, Field: c.field, Services: task.Services}
+	err = r.Rollups.VisitCellCounts(ctx, r.snapshot, request, task.Layout.Grids, tables,
+		func(rollups *summary.Summary, counts []query.Count, isCounted bool) {
+			screen := c.screenService(rollups, counts, isCounted)
+			mutex.Lock()
+			defer mutex.Unlock()
+			screens = append(screens, screen)
+		})
+	return screens, err
+}
+
+func (c *countScreen) screenService(rollups *summary.Summary, counts []query.Count, isCounted bool) named.Screen {
+	screen, cellCount := named.Screen{Service: rollups.Service}, len(c.timeline.Cells)
+	recordCounts := make([]int64, cellCount)
+	for cell := range recordCounts {
+		recordCounts[cell] = rollups.Activity[cell].CountRecords(getNamedSignal(c.symptom))
+	}
+	populations, hasPopulations := recordCounts, isCounted && c.population.Field != 0
+	if hasPopulations {
+		populations = c.population.SumCells(screen.Service, c.field, counts, cellCount)
+	}
+	if slices.Max(populations[c.timeline.CurrentStart:]) == 0 {
+		return screen
+	}
+	if screen.Outcome, screen.HasRecords = named.Undecided, hasPopulations; !hasPopulations {
+		return screen
+	}
+	if c.matches.Field != 0 {
+		shares := named.NewShares(c.matches.SumCells(screen.Service, c.field, counts, cellCount), populations)
+		screen.TestCounts(c.timeline, shares, recordCounts, c.FirstRecentCell)
+		return screen
+	}
+	if rollups.Operations != nil {
+		screen.TestDurations(c.timeline, rollups.Operations, c.minNanos, len(c.symptom.Filter) == 1, c.FirstRecentCell)
+	}
+	if screen.Outcome == named.Undecided {
+		screen.Populations = populations[cellCount-c.ScannedCellCount:]
+	}
+	return screen
 }
 
 // findMinDuration returns a duration that every span with symptom has at least, or 0.
 func findMinDuration(symptom client.NamedSymptom) (minNanos int64) {
 	for _, filter := range symptom.Filter {
-		if getNamedSignal(symptom) == model.Traces && filter.Field == block.ColumnDuration &&
-			(filter.Op == query.OpGreater || filter.Op == query.OpGreaterOrEqual) {
-			if nanos, err := strconv.ParseFloat(fmt.Sprint(filter.Value), 64); err == nil && nanos > 0 {
-				minNanos = max(minNanos, int64(min(nanos, math.MaxInt64/2)))
-			}
+		if getNamedSignal(symptom) != model.Traces || filter.Field != block.ColumnDuration ||
+			filter.Op != query.OpGreater && filter.Op != query.OpGreaterOrEqual {
+			continue
+		}
+		text := fmt.Sprint(filter.Value)
+		nanos, err := strconv.ParseFloat(text, 64)
+		if err != nil {
+			duration, _ := model.ParseDuration(text) // The query reports an invalid value.
+			nanos = float64(duration)
+		}
+		if nanos > 0 {
+			minNanos = max(minNanos, int64(min(nanos, math.MaxInt64/4)))
 		}
 	}
 	return minNanos
-}
-
-// screenDurations sets a.screenedServices to those of services with too few spans that are as slow as the symptom
-// requires, and returns the others. It keeps all if the filter has optional fields, whose population the rollups lack.
-func (a *namedStage) screenDurations(ctx context.Context, services []string) (_ []string, err error) {
-	minNanos := findMinDuration(a.request.Symptom)
-	if minNanos == 0 || len(listSelectiveFilters(a.request.Symptom)) > 0 {
-		return services, nil
-	}
-	cellCount := a.layOutCurrentCells().Grids.CountCells()
-	a.screenedServices, err = a.selectByRollups(ctx, services, summary.Operations, func(rollups *summary.Summary) bool {
-		shares := make(changepoint.Series, cellCount)
-		for _, operation := range rollups.Operations {
-			for index := range operation.Cells {
-				shares[index].Sum += float64(operation.Cells[index].CountPossiblySlower(minNanos))
-				shares[index].Weight += float64(operation.Cells[index].Count)
-			}
-		}
-		return isShareNegligible(shares)
-	})
-	return slices.DeleteFunc(slices.Clone(services), func(name string) bool {
-		_, isScreened := slices.BinarySearch(a.screenedServices, name)
-		return isScreened
-	}), err
-}
-
-// findHealthMetricServices returns those of services whose rollups have a current point of the symptom's metric.
-func (a *namedStage) findHealthMetricServices(ctx context.Context, services []string) ([]string, error) {
-	return a.selectByRollups(ctx, services, summary.HealthMetrics, func(rollups *summary.Summary) bool {
-		return slices.ContainsFunc(rollups.HealthMetrics, func(metric summary.Metric) bool {
-			return metric.Name == a.request.Symptom.Metric
-		})
-	})
 }

@@ -1,9 +1,10 @@
 package investigate
 
 import (
-	"context"
+	"fmt"
+	"maps"
 	"math"
-	"sync"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,42 +18,86 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
-// countRecorder is a query.CountIndex that records the times of the requests by status, and answers none.
-type countRecorder struct {
-	mutex sync.Mutex
-	times []model.TimeRange
-}
-
-func (c *countRecorder) VisitCounts(
-	_ context.Context, _ catalog.Snapshot, request query.CountRequest, _ func(string, []query.Count) error,
-) ([]model.TimeRange, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if request.Field == query.CountByStatus && request.Signal == model.Traces {
-		c.times = append(c.times, request.Times)
-	}
-	return nil, query.ErrNotIndexed
-}
-
-func TestAnAbsentStatusIsCountedOnceByTheIndex(t *testing.T) {
-	fleet := testFleet{instrumentation: peerNames, window: testWindow}
-	fleet.generateRows()
-	for _, row := range fleet.rows[model.Traces] {
-		delete(row, "status")
-	}
-	engine, recorder, request := fleet.newEngine(math.MaxInt32), &countRecorder{}, fleet.newRequest("storefront")
-	engine.Queries.SetCountIndex(recorder, 0)
-	request.Symptom.Filter = []query.Filter{{Field: "status", Op: query.OpEqual, Value: "error"}}
-	result, err := engine.Analyze(t.Context(), fleet.getSnapshot(), request)
-	if err != nil {
+// findSuspects returns the services of the scope of request that need the rows of their history.
+func findSuspects(t *testing.T, engine *Engine, snapshot catalog.Snapshot, request Request) *namedStage {
+	t.Helper()
+	screen := newScreenStage(reader{Engine: engine, snapshot: snapshot}, request)
+	if err := screen.screenScope(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	checkCauses(t, result, "")
-	start := model.FloorTime(fleet.getOnset(), 10*second)
-	if len(recorder.times) != 1 || recorder.times[0].Start != start {
-		t.Errorf("counted times=%v, expected only the current cells from start=%d", recorder.times, start)
+	stage := &namedStage{scopeReader: screen.scopeReader, gaps: screen.gaps}
+	if err := stage.findNamedServices(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return stage
+}
+
+// Every symptom occurs at a steady rate in all services, so that none is negligible.
+func TestOnlyAServiceWhoseNamedSymptomHasRisenIsASuspect(t *testing.T) {
+	newFilter := func(signal client.Signal, field, operator string, value any) client.NamedSymptom {
+		return client.NamedSymptom{Signal: signal, Filter: []query.Filter{{Field: field, Op: operator, Value: value}}}
+	}
+	symptoms := []client.NamedSymptom{
+		newFilter(client.Traces, "status", query.OpEqual, "error"),
+		newFilter(client.Traces, "duration_ns", query.OpGreater, "400ms"),
+		newFilter(client.Logs, "severity", query.OpGreaterOrEqual, "error"),
+		newFilter(client.Logs, "body", query.OpContains, "quota exhausted"),
+		{Metric: "handled", Ratio: 2},
+	}
+	// The onset is in the rows that the screen scans, before those, or absent.
+	for _, age := range []time.Duration{3 * time.Minute, 14 * time.Minute, 0} {
+		fleet := testFleet{
+			instrumentation: peerNames, window: 12 * time.Minute, sealDelayNanos: 10 * second,
+			callees: map[string][]string{"storefront": {"tax"}},
+		}
+		fleet.applyJob = func(request *testRequest, sinceOnset time.Duration) {
+			share := 0.03
+			if request.service == "storefront" && sinceOnset > fleet.window-age && age > 0 {
+				share = 0.2
+			}
+			if fleet.random.Float64() < share {
+				request.isError, request.addedMillis, request.logLine = true, 600, "quota exhausted for account 17"
+			}
+		}
+		fleet.generateRows()
+		engine, snapshot := fleet.newEngine(math.MaxInt32), fleet.getSnapshot()
+		snapshot.Epoch.ClusterVersion = model.MaxClusterVersion
+		for _, symptom := range symptoms {
+			stage := findSuspects(t, engine, snapshot, Request{Service: "storefront", Symptom: symptom})
+			suspects, absent := fmt.Sprint(stage.namedServices), fmt.Sprint(stage.screening.absentServices)
+			if age > 0 && (suspects != "[storefront]" || absent != "[tax]") || age == 0 && absent != "[storefront tax]" {
+				t.Errorf("age=%s symptom=%v: suspects=%s absent=%s", age, symptom, suspects, absent)
+			}
+		}
+	}
+}
+
+func TestTheRequestedServiceDecidesANamedSymptomInALargeScope(t *testing.T) {
+	const calleeCount = 2 * smallScopeSize
+	fleet := testFleet{instrumentation: peerNames, window: testWindow, signals: []model.Signal{model.Traces}}
+	fleet.generateRows()
+	var handled []blocktest.Row
+	for _, row := range fleet.rows[model.Traces] {
+		if row["service"] == "tax" && row["kind"] == semconv.KindServer {
+			handled = append(handled, row)
+		}
+	}
+	for index := range 20 * calleeCount { // Each callee has more spans with the symptom than the requested service.
+		name, row := fmt.Sprint("callee", index%calleeCount), handled[fleet.random.IntN(len(handled))]
+		call, span := maps.Clone(row), maps.Clone(row)
+		call["kind"], call["attr.peer.service"], call["status"] = semconv.KindClient, name, 0
+		span["service"], span["attr.country"], span["status"] = name, "GB", 0
+		fleet.rows[model.Traces] = append(fleet.rows[model.Traces], call, span)
+	}
+	request := fleet.newRequest("tax")
+	request.Symptom.Filter = []query.Filter{{Field: "attr.country", Op: query.OpEqual, Value: "GB"}}
+	stage := findSuspects(t, fleet.newEngine(math.MaxInt32), fleet.getSnapshot(), request)
+	if !slices.Contains(stage.namedServices, "tax") || len(stage.omissions) > 0 || len(stage.notes) != 1 {
+		t.Errorf("services=%v omissions=%q notes=%q, expected tax and only a note", stage.namedServices, stage.omissions,
+			stage.notes)
 	}
 }
 
@@ -68,38 +113,15 @@ func TestTheRollupsScreenOutOnlyServicesWithoutSlowSpans(t *testing.T) {
 	request.Symptom = client.NamedSymptom{
 		Filter: []query.Filter{{Field: "duration_ns", Op: query.OpGreater, Value: float64(threshold)}},
 	}
-	screen := newScreenStage(reader{Engine: fleet.newEngine(math.MaxInt32), snapshot: fleet.getSnapshot()}, request)
-	if err := screen.screenScope(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	named := &namedStage{scopeReader: screen.scopeReader, gaps: screen.gaps}
-	if err := named.findNamedServices(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	if len(named.namedServices) != 1 || named.namedServices[0] != "tax" {
-		t.Errorf("services to scan=%v, expected only tax", named.namedServices)
+	stage := findSuspects(t, fleet.newEngine(math.MaxInt32), fleet.getSnapshot(), request)
+	if len(stage.namedServices) != 1 || stage.namedServices[0] != "tax" {
+		t.Errorf("services to scan=%v, expected only tax", stage.namedServices)
 	}
 	if result := fleet.analyzeRows(t, request); len(result.Causes) != 1 || result.Causes[0].Service != "tax" {
 		t.Errorf("summary=%q, expected a cause in tax", result.Summary)
 	}
 	request.Symptom.Filter[0].Value = float64(time.Minute)
 	checkCauses(t, fleet.analyzeRows(t, request), "")
-}
-
-func TestAShareIsNegligibleOnlyIfEveryCellIs(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		shares   changepoint.Series
-		expected bool
-	}{
-		"no match":    {changepoint.Series{{Weight: 500}, {}}, true},
-		"rare match":  {changepoint.Series{{Sum: 1, Weight: 1000}}, true},
-		"short burst": {changepoint.Series{{Weight: 1e6}, {Sum: 20, Weight: 100}}, false},
-		"few records": {changepoint.Series{{Weight: 10}}, false},
-	} {
-		if actual := isShareNegligible(testCase.shares); actual != testCase.expected {
-			t.Errorf("%s: isShareNegligible=%t, expected %t", name, actual, testCase.expected)
-		}
-	}
 }
 
 func TestOnlyStatusesAndLevelsNeedNoScanOfTheBaseline(t *testing.T) {

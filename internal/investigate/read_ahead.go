@@ -105,7 +105,7 @@ func (u readAheadUse) claimRead(key xxh3.Uint128) (early *earlyRead, isNew bool)
 // startReadAhead starts the later reads of a search whose scope is small, and healthy according to the record.
 func (a *screenStage) startReadAhead(ctx context.Context) {
 	use, _ := ctx.Value(readAheadKey{}).(readAheadUse)
-	if use.readAhead == nil || a.record == nil || a.request.Symptom.Metric != "" {
+	if use.readAhead == nil || a.record == nil {
 		return
 	}
 	predicted := a.predictScope(a.record)
@@ -117,6 +117,7 @@ func (a *screenStage) startReadAhead(ctx context.Context) {
 	use.mutex.Unlock()
 	for _, read := range [...]func(context.Context) error{
 		predicted.readCoverageAndDetails,
+		(&namedStage{scopeReader: predicted.scopeReader, gaps: predicted.gaps}).findNamedServices,
 		func(ctx context.Context) error {
 			_, err := boundsStep.runOnOwners(ctx, predicted.reader, predicted.planBounds())
 			return err

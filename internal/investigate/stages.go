@@ -72,9 +72,9 @@ type namedStage struct {
 	*scopeReader
 	*gaps
 
-	namedServices []string // Those that can have it.
-	// screenedServices do not have it according to their rollups. examineNamedSymptom adds them to namedServices.
-	screenedServices []string
+	screening namedScreening
+	// namedServices can have it. examineNamedSymptom adds those in which the screens have found it absent.
+	namedServices []string
 }
 
 // detectionStage finds the symptoms in the rollups of operations, templates and instances.
