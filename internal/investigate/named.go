@@ -147,7 +147,8 @@ func (a *scopeReader) limitScreens(
 		hasRootRecords = hasRootRecords || screen.Service == a.scope.Root && screen.HasRecords
 		if screen.Outcome == named.Suspect {
 			suspects = append(suspects, screen)
-		} else if screen.Outcome == named.Undecided {
+		}
+		if screen.Outcome == named.Undecided {
 			undecided = append(undecided, screen.Service)
 		}
 	}
