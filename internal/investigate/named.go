@@ -250,10 +250,14 @@ func (a *namedStage) examineNamedSymptom(ctx context.Context) (err error) {
 	}
 	a.hasUnreadHistory = a.hasUnreadHistory || len(services) > 0 && a.hasRecordsBefore(a.getRawLookbackStart())
 	if a.namedServices = slices.Concat(a.namedServices, a.screening.absentServices); len(a.namedServices) == 0 {
-		a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.",
-			getNamedSignal(symptom), formatNamedSymptom(symptom)))
+		a.addUnmatchedOmission()
 	}
 	return err
+}
+
+func (a *namedStage) addUnmatchedOmission() {
+	a.omissions = append(a.omissions, fmt.Sprintf("No current %s in scope can match the symptom %s.",
+		getNamedSignal(a.request.Symptom), formatNamedSymptom(a.request.Symptom)))
 }
 
 // examineNamedFilter tests the share of the records that match the symptom's filter, among those with its fields. It
@@ -284,15 +288,21 @@ func (a *namedStage) examineNamedFilter(ctx context.Context) (suspects []string,
 	for _, name := range suspects {
 		allShares := shares.seriesByService[name][1]
 		symptom := detect.FindNamedShare(timeline, shares.seriesByService[name][0], allShares)
-		symptom.Service, symptom.Signal, symptom.Filter = name, signal, filter
-		if symptom.Name = formatNamedSymptom(a.request.Symptom); symptom.IsSignificant() {
-			symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
+		symptom.Service = name
+		if a.nameSymptom(&symptom); symptom.IsSignificant() {
 			a.scope.AddSymptom(symptom)
 		} else if named.LacksBaseline(timeline, allShares) {
 			a.omissions = append(a.omissions, fmt.Sprintf("The symptom %s has no baseline in %s.", symptom.Name, name))
 		}
 	}
 	return suspects, nil
+}
+
+// nameSymptom makes symptom, a result of detect.FindNamedShare, that of the request's filter.
+func (a *namedStage) nameSymptom(symptom *detect.Symptom) {
+	requested := a.request.Symptom
+	symptom.Name, symptom.Signal, symptom.Filter = formatNamedSymptom(requested), getNamedSignal(requested), requested.Filter
+	symptom.Severity = detect.ComputeSeverity(&symptom.Shift, detect.NamedSeverity)
 }
 
 // readShares returns shareReader.seriesByService for all cells.

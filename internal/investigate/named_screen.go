@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
 	"github.com/epochstore/epochstore/internal/investigate/named"
 	"github.com/epochstore/epochstore/internal/model"
@@ -64,7 +65,10 @@ func (a *scopeReader) screenRollups(
 		history := changepoint.Interval{End: layout.CurrentStart}
 		argument.FirstRecentCell = layout.buildTimeline().FindCell(history, a.getRawLookbackStart())
 	}
-	task := servicesTask{Services: services, Layout: layout, Argument: wire.Marshal(argument)}
+	task := servicesTask{
+		Services: services, Layout: layout, Argument: wire.Marshal(argument),
+		MinEvidence: detect.ComputeMinEvidence(len(a.scope.Services)),
+	}
 	screens, err := namedStep.dispatchTask(ctx, a.reader, task, stragglerDelay)
 	slices.SortFunc(screens, func(left, right named.Screen) int { return strings.Compare(left.Service, right.Service) })
 	return screens, err
@@ -86,7 +90,7 @@ func (r reader) screenNamedRollups(ctx context.Context, task servicesTask) ([]na
 	}
 	timeline := task.Layout.buildTimeline()
 	return mapRollups(ctx, r, task, summary.Health, func(rollups *summary.Summary) named.Screen {
-		screen := named.Screen{Service: rollups.Service}
+		screen := named.Screen{Service: rollups.Service, ScopeEvidence: task.MinEvidence}
 		hasPoints := func(cell summary.ActivityCell) bool { return cell.PointCount > 0 }
 		if slices.ContainsFunc(rollups.Activity[timeline.CurrentStart:], hasPoints) {
 			screen.Outcome = named.Undecided
@@ -104,6 +108,7 @@ func getNamedChange(symptom client.NamedSymptom) metrics.NamedChange {
 type countScreen struct {
 	namedTask
 	symptom             client.NamedSymptom
+	scopeEvidence       float64
 	timeline            *changepoint.Timeline
 	matches, population *query.CountFilter
 	field               query.CountField // Of the counts that are read.
@@ -114,7 +119,9 @@ func (r reader) screenCounts(
 	ctx context.Context, task servicesTask, argument namedTask, symptom client.NamedSymptom,
 ) (screens []named.Screen, err error) {
 	signal := getNamedSignal(symptom)
-	c := countScreen{namedTask: argument, symptom: symptom, timeline: task.Layout.buildTimeline()}
+	c := countScreen{
+		namedTask: argument, symptom: symptom, scopeEvidence: task.MinEvidence, timeline: task.Layout.buildTimeline(),
+	}
 	if c.matches, err = r.Queries.CompileCountFilter(signal, symptom.Filter); err != nil {
 		return nil, err
 	} else if c.population, err = r.Queries.CompileCountFilter(signal, listSelectiveFilters(symptom)); err != nil {
@@ -138,7 +145,7 @@ func (r reader) screenCounts(
 }
 
 func (c *countScreen) screenService(rollups *summary.Summary, counts []query.Count, isCounted bool) named.Screen {
-	screen, cellCount := named.Screen{Service: rollups.Service}, len(c.timeline.Cells)
+	screen, cellCount := named.Screen{Service: rollups.Service, ScopeEvidence: c.scopeEvidence}, len(c.timeline.Cells)
 	recordCounts := make([]int64, cellCount)
 	for cell := range recordCounts {
 		recordCounts[cell] = rollups.Activity[cell].CountRecords(getNamedSignal(c.symptom))

@@ -37,14 +37,11 @@ func findSuspects(t *testing.T, engine *Engine, snapshot catalog.Snapshot, reque
 
 // Every symptom occurs at a steady rate in all services, so that none is negligible.
 func TestOnlyAServiceWhoseNamedSymptomHasRisenIsASuspect(t *testing.T) {
-	newFilter := func(signal client.Signal, field, operator string, value any) client.NamedSymptom {
-		return client.NamedSymptom{Signal: signal, Filter: []query.Filter{{Field: field, Op: operator, Value: value}}}
-	}
 	symptoms := []client.NamedSymptom{
-		newFilter(client.Traces, "status", query.OpEqual, "error"),
-		newFilter(client.Traces, "duration_ns", query.OpGreater, "400ms"),
-		newFilter(client.Logs, "severity", query.OpGreaterOrEqual, "error"),
-		newFilter(client.Logs, "body", query.OpContains, "quota exhausted"),
+		newNamedFilter(client.Traces, "status", query.OpEqual, "error"),
+		newNamedFilter(client.Traces, "duration_ns", query.OpGreater, "400ms"),
+		newNamedFilter(client.Logs, "severity", query.OpGreaterOrEqual, "error"),
+		newNamedFilter(client.Logs, "body", query.OpContains, "quota exhausted"),
 		{Metric: "handled", Ratio: 2},
 	}
 	// The onset is in the rows that the screen scans, before those, or absent.

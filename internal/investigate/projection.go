@@ -43,6 +43,8 @@ type projection struct {
 	*coverageStage
 	record   *analysis.Record
 	episodes []*analysis.Restriction
+	// namedSuspects have a change of the request's symptom that no episode covers.
+	namedSuspects []suspect
 	// reportedWindows are those of the result.
 	reportedWindows callgraph.Windows
 }
@@ -70,15 +72,19 @@ func (r reader) projectRequest(ctx context.Context, request Request) (*report.Re
 	if p == nil {
 		return nil, reason, err
 	}
+	if reason, err := p.linkNamedSymptom(ctx); reason != "" || err != nil {
+		return nil, reason, err
+	}
 	defer endStep(ctx, "project")
-	return p.measureEpisodes(ctx)
+	result, reason, err := p.measureEpisodes(ctx)
+	if result != nil && p.hasUnconfirmedNamedSymptom(result) {
+		return nil, reasonNamedSymptom, nil
+	}
+	return result, reason, err
 }
 
 // planProjection returns the projection of request, or else the reason for which the snapshot has none.
 func (r reader) planProjection(ctx context.Context, request Request) (*projection, searchReason, error) {
-	if !request.Symptom.IsZero() {
-		return nil, reasonNamedSymptom, nil
-	}
 	record, err := r.loadRecord(ctx)
 	if record == nil {
 		return nil, reasonNoRecord, err
@@ -102,7 +108,7 @@ func (r reader) newProjection(
 	p := &projection{coverageStage: &coverageStage{screenStage: newScreenStage(r, request)}, record: record}
 	if p.windows, p.notes, err = resolveWindows(request, record.Current); err != nil {
 		return nil, "", err
-	} else if !p.hasObservedWindows() {
+	} else if !p.hasRetainedWindows() {
 		return nil, reasonOtherTime, nil
 	}
 	var isKnown bool
@@ -110,24 +116,44 @@ func (r reader) newProjection(
 		return nil, reasonUnknownScope, nil
 	}
 	p.isFleetWide = request.Service == ""
-	if p.selectEpisodes(); len(p.episodes) == 0 && !p.canProjectHealth() {
+	if p.selectEpisodes(); !p.hasObservedWindows() && !p.hasEarlierEpisode() {
+		return nil, reasonOtherTime, nil
+	} else if len(p.episodes) == 0 && !p.canProjectHealth() {
 		return nil, reasonNoEpisode, nil
 	}
-	p.reportedWindows = p.getReportedWindows(nil, nil)
-	if len(p.episodes) > 0 {
-		first := p.episodes[0]
-		p.reportedWindows = p.getReportedWindows(record.GetScope(first.Findings, request.Service), first.Diagnosis)
-	}
+	p.selectReportedWindows()
 	return p, "", nil
 }
 
-// hasObservedWindows reports whether the ticks have searched most of the current window, which follows a retained
-// baseline.
-func (p *projection) hasObservedWindows() bool {
+// selectReportedWindows completes the windows of the request with those of the first episode.
+func (p *projection) selectReportedWindows() {
+	p.reportedWindows = p.getReportedWindows(nil, nil)
+	if len(p.episodes) > 0 {
+		first := p.episodes[0]
+		p.reportedWindows = p.getReportedWindows(p.record.GetScope(first.Findings, p.request.Service), first.Diagnosis)
+	}
+}
+
+// hasRetainedWindows reports whether the current window follows the baseline, and both are retained.
+func (p *projection) hasRetainedWindows() bool {
 	current, baseline := p.windows.current, p.windows.baseline
+	return baseline.End <= current.Start && baseline.Union(current).Start >= p.snapshot.RetainedFrom.GetLatest()
+}
+
+// hasObservedWindows reports whether the ticks have searched most of the current window.
+func (p *projection) hasObservedWindows() bool {
+	current := p.windows.current
 	observed := current.Intersect(model.TimeRange{Start: p.record.ObservedFromNanos, End: p.record.Current.End})
-	return 2*(observed.End-observed.Start) >= current.End-current.Start && baseline.End <= current.Start &&
-		baseline.Union(current).Start >= p.snapshot.RetainedFrom.GetLatest()
+	return 2*(observed.End-observed.Start) >= current.End-current.Start
+}
+
+// hasEarlierEpisode reports whether a selected episode has ended before the time that the ticks have searched without a
+// gap. findSuspects then examines the rest of the scope in the request's windows, which a large one needs a baseline for.
+func (p *projection) hasEarlierEpisode() bool {
+	return p.windows.current.End <= p.record.Current.End && (!p.isLargeScope() || !p.windows.baseline.IsEmpty()) &&
+		slices.ContainsFunc(p.episodes, func(episode *analysis.Restriction) bool {
+			return episode.HasEnded && episode.Times.Start < p.record.ObservedFromNanos
+		})
 }
 
 // hasOwnWindows reports whether the request names a window, so that the figures of the record are not its own.

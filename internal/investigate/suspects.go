@@ -45,7 +45,7 @@ func (p *projection) searchSuspects(ctx context.Context) (further furtherCauses,
 	if further.lacksBaseline = p.lacksBaseline(suspects); further.lacksBaseline {
 		return further, nil
 	}
-	suspects = append(slices.DeleteFunc(suspects, p.isExplained), p.listEndedSuspects()...)
+	suspects = slices.Concat(slices.DeleteFunc(suspects, p.isExplained), p.listEndedSuspects(), p.namedSuspects)
 	slices.SortFunc(suspects, func(left, right suspect) int {
 		return cmp.Or(cmp.Compare(right.Evidence, left.Evidence), cmp.Compare(left.Service, right.Service))
 	})

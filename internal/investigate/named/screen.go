@@ -47,6 +47,8 @@ type Screen struct {
 	Times   model.TimeRange `cbor:"8,keyasint,omitzero"`
 	// MatchCount is the number of current records that match a filter, if the rollups count those.
 	MatchCount int64 `cbor:"9,keyasint,omitempty"`
+	// ScopeEvidence is what the scope needs of one symptom. A Suspect needs half of that.
+	ScopeEvidence float64 `cbor:"10,keyasint,omitempty"`
 }
 
 // NewShares returns the series of matchCounts among populations, which have the same length.
@@ -70,12 +72,24 @@ func IsShareNegligible(shares changepoint.Series) bool {
 
 // addSymptom makes s a Suspect if symptom, which is on timeline, is clear enough.
 func (s *Screen) addSymptom(timeline *changepoint.Timeline, symptom detect.Symptom) {
-	isClear := symptom.Effect >= minSuspectEffect && symptom.Evidence >= changepoint.MinEvidence
+	isClear := symptom.Effect >= minSuspectEffect && symptom.Evidence >= changepoint.MinEvidence &&
+		(symptom.Evidence >= s.ScopeEvidence/2 || symptom.Z*symptom.Z >= 2*detect.ClearEvidence)
 	if isClear && (s.Symptom == nil || symptom.IsClearerThan(&s.Symptom.Shift)) {
 		symptom.Service = s.Service
-		s.Outcome, s.Symptom = Suspect, &symptom
-		s.Onset, s.Times = timeline.GetOnsetBounds(&symptom.Shift), timeline.GetTimes(symptom.Cells)
+		s.setSymptom(timeline, &symptom)
 	}
+}
+
+func (s *Screen) setSymptom(timeline *changepoint.Timeline, symptom *detect.Symptom) {
+	s.Outcome, s.Symptom = Suspect, symptom
+	s.Onset, s.Times = timeline.GetOnsetBounds(&symptom.Shift), timeline.GetTimes(symptom.Cells)
+}
+
+// NewSuspect returns the Screen of symptom, which is on timeline.
+func NewSuspect(timeline *changepoint.Timeline, symptom *detect.Symptom) Screen {
+	screen := Screen{Service: symptom.Service, HasRecords: true}
+	screen.setSymptom(timeline, symptom)
+	return screen
 }
 
 // TestCounts decides a filter whose shares the rollups have in all cells. Only a search states a missing baseline, so
