@@ -36,11 +36,13 @@ func (p *projection) linkNamedSymptom(ctx context.Context) (searchReason, error)
 			p.namedSuspects = append(p.namedSuspects, suspect{Service: change.Service, Evidence: change.Symptom.Evidence})
 		}
 	}
-	isUnlinked := func(episode *analysis.Restriction) bool {
-		return !slices.ContainsFunc(episode.Diagnosis.Links, func(link localize.Link) bool { return link.IsRequested() })
+	getRank := func(episode *analysis.Restriction) int {
+		if slices.ContainsFunc(episode.Diagnosis.Links, localize.Link.IsRequested) {
+			return 0
+		}
+		return 1
 	}
-	linked := slices.DeleteFunc(slices.Clone(p.episodes), isUnlinked)
-	p.episodes = append(linked, slices.DeleteFunc(p.episodes, func(e *analysis.Restriction) bool { return !isUnlinked(e) })...)
+	slices.SortStableFunc(p.episodes, func(left, right *analysis.Restriction) int { return getRank(left) - getRank(right) })
 	p.selectReportedWindows()
 	return "", nil
 }
