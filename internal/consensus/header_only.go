@@ -55,8 +55,6 @@ func (s *logStore) listHeaderOnlyEntries(after uint64, maxCount int) (entries []
 	return entries
 }
 
-func (s *logStore) hasHeaderOnlyEntries() bool { return len(s.listHeaderOnlyEntries(0, 1)) > 0 }
-
 // GetReadableIndex returns the highest committed index through which ReadEntries needs no peer, starting at after.
 func (g *Group) GetReadableIndex(after uint64) uint64 {
 	if entries := g.store.listHeaderOnlyEntries(after, 1); len(entries) > 0 {

@@ -15,7 +15,7 @@ const (
 	methodPayloads = "consensus.payloads"
 	// One request names up to maxFetchedEntries, and its response ends once it has maxFetchedBytes.
 	maxFetchedEntries = 2048
-	maxFetchedBytes   = 2 << 20
+	maxFetchedBytes   = 8 << 20
 )
 
 type payloadRequest struct {

@@ -137,8 +137,24 @@ func (r *replica) postponeCampaign() {
 	r.timer.campaignTick = r.timer.tickCount + delayTicks + rand.IntN(delayTicks)
 }
 
-// tickFollower campaigns within half of electionTicks after the timeout of the leader. A replica with header-only
-// entries starts later, so that a holder usually wins.
+// chooseCampaignDelay returns the ticks from the timeout of the leader to the first campaign. The ranges do not overlap, so
+// the winner is a node that is not behind and then a holder, if there is one. It has to decode the unflushed log.
+func (r *replica) chooseCampaignDelay() int {
+	const rankTicks = electionTicks * 2 / 5
+	// recentEntryCount ignores the older entries of a holder that was replaced for a while.
+	const recentEntryCount = 1024
+	rank, h, lastIndex := 0, r.host, r.store.getLastIndex()
+	after := max(lastIndex, recentEntryCount) - recentEntryCount
+	entryCount := int(lastIndex - max(after, r.store.firstIndex-1))
+	if 4*len(r.store.listHeaderOnlyEntries(after, recentEntryCount)) > entryCount {
+		rank++
+	}
+	if h.options.IsNodeBehind != nil && h.options.IsNodeBehind(h.options.Transport.Self().ID) {
+		rank += 2
+	}
+	return rank*rankTicks + rand.IntN(rankTicks)
+}
+
 func (r *replica) tickFollower() {
 	timer, state := &r.timer, &r.store.state
 	timer.tickCount++
@@ -147,10 +163,7 @@ func (r *replica) tickFollower() {
 		r.markDirty()
 		_ = r.node.ForgetLeader() // It cannot fail. The replica now answers other candidates.
 		if timer.campaignTick == 0 {
-			timer.campaignTick = timer.tickCount + rand.IntN(electionTicks/2)
-			if r.store.hasHeaderOnlyEntries() {
-				timer.campaignTick += electionTicks / 4
-			}
+			timer.campaignTick = timer.tickCount + r.chooseCampaignDelay()
 		}
 	}
 	isPreferredFirstLeader := state.Term == bootstrapTerm && state.ReplicaID == 1

@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 	"testing"
+
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 func TestTimeoutFollowsRecentGaps(t *testing.T) {
@@ -39,5 +41,28 @@ func TestTicksDoNotCountWhileTheProbeIsQueued(t *testing.T) {
 	}
 	if probe.isQueued.Store(false); probe.isDelayed() {
 		t.Error("isDelayed=true after the probe has run")
+	}
+}
+
+func TestHoldersThatAreNotBehindCampaignFirst(t *testing.T) {
+	transport := startCluster(t, 3).nodes[0].host.Load().options.Transport
+	previousMaxDelay := -1
+	for _, candidate := range []struct {
+		isBehind        bool
+		headerOnlyCount int // Of 2,000 entries, from the newest. All of the older half are header-only.
+	}{{false, 100}, {false, 900}, {true, 0}, {true, 1000}} {
+		host := &Host{options: Options{Transport: transport, IsNodeBehind: func(model.NodeID) bool { return candidate.isBehind }}}
+		r := &replica{host: host, store: &logStore{firstIndex: 1, slots: make([]entrySlot, 2000)}}
+		for offset := range r.store.slots {
+			r.store.slots[offset].isHeaderOnly = offset < 1000 || offset >= 2000-candidate.headerOnlyCount
+		}
+		var delays []int
+		for range 200 {
+			delays = append(delays, r.chooseCampaignDelay())
+		}
+		if slices.Min(delays) <= previousMaxDelay {
+			t.Errorf("candidate=%+v has min_delay=%d, expected above %d", candidate, slices.Min(delays), previousMaxDelay)
+		}
+		previousMaxDelay = slices.Max(delays)
 	}
 }

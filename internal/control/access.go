@@ -38,6 +38,7 @@ type catalogAccess struct {
 	syncTime     atomic.Pointer[time.Time]            // At which the last successful Sync was called.
 	feedMutex    sync.Mutex                           // Held by pollFeed.
 
+	zones         zoneTracker
 	loadedFencing fencingFile // At the start. It is immutable.
 
 	fenceFileMutex sync.Mutex // Held while Options.RedactionFencePath is updated.

@@ -154,6 +154,10 @@ func (c *Client) Run(ctx context.Context, host *consensus.Host) error {
 			runPeriodically(ctx, heartbeatInterval, func() { c.stateUnverifiedLoss(ctx, host) })
 			return nil
 		})
+		tasks.Go(func() error {
+			runPeriodically(ctx, sealInterval, func() { c.assessZones(c.state.ListNodes()) })
+			return nil
+		})
 		c.raiseUnsupportedVersion(ctx)
 		if c.completeRegistration(ctx, index); c.IsRegistered() { // The state is then no older than this process.
 			host.SetFirstNewGroup(GetShardGroup(model.ShardID(len(c.state.ListShards()))))

@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/outlier"
-	"github.com/epochstore/epochstore/internal/placement"
 )
 
 const (
@@ -33,7 +32,6 @@ type leader struct {
 	catalogMembers    []model.NodeID
 	catalogVoterCount atomic.Int64 // The length that catalogMembers should have.
 	shardVoterCount   atomic.Int64 // The number of voters that each shard should have.
-	zones             placement.ZoneMonitor
 
 	// barrierSlot is held while a barrier commits. It guards confirmedBarrier, the number of the last that did.
 	barrierSlot      *semaphore.Weighted

@@ -36,6 +36,8 @@ const (
 	// first, for at most transferFlushTimeout, or urgentFlushTimeout unless the transfer is for balance.
 	maxCheapEntryCount                       = 2000
 	transferFlushTimeout, urgentFlushTimeout = 20 * time.Second, 4 * time.Second
+	// A node whose flush has timed out is too slow for the next ones. It hands over without them for flushTimeoutMemory.
+	flushTimeoutMemory = 20 * time.Second
 	// maxTransferDuration outlasts a transfer that succeeds.
 	maxTransferDuration = 5 * time.Second
 )
@@ -65,6 +67,7 @@ type leadershipBalancer struct {
 
 	transfers      sync.WaitGroup
 	nextTransferAt atomic.Pointer[time.Time] // Nil while a transfer is being prepared.
+	flushFailedAt  time.Time                 // Only executeTransfer uses it.
 	startedReasons sync.Map                  // By ShardID, the last startedTransfer.
 }
 
@@ -264,10 +267,16 @@ func (b *leadershipBalancer) executeTransfer(
 		flushTimeout = transferFlushTimeout
 	}
 	defer func() { b.nextTransferAt.Store(new(time.Now().Add(spacing))) }()
+	isUrgent := transfer.Reason != placement.ReasonBalance
+	if isUrgent && time.Since(b.flushFailedAt) < flushTimeoutMemory {
+		needsFlush = false
+	}
 	if flush := b.client.options.FlushShard; needsFlush && flush != nil {
 		ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 		defer cancel()
-		if flush(ctx, shard) != nil && transfer.Reason == placement.ReasonBalance {
+		if err := flush(ctx, shard); err != nil && isUrgent {
+			b.flushFailedAt = time.Now()
+		} else if err != nil {
 			spacing = transferFlushTimeout
 			return
 		}

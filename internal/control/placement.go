@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
@@ -17,7 +16,7 @@ const rebalanceMoveLimit = 2
 func (l *leader) placeGroups(ctx context.Context) {
 	state := l.replica.state
 	nodes := state.ListNodes()
-	failedZones := l.zones.ListFailedZones(nodes, time.Now())
+	failedZones, delaysZoneRepair := l.replica.client.assessZones(nodes)
 	getOptions := func(role catalog.Roles, maxVoterCount int) placement.Options {
 		if state.GetClusterVersion() < model.Version050 {
 			maxVoterCount = catalog.MinVoterCount
@@ -28,7 +27,9 @@ func (l *leader) placeGroups(ctx context.Context) {
 	}
 	catalogVoterCount := l.placeCatalog(nodes, getOptions(catalog.RoleCatalog, catalog.MaxVoterCount))
 	if catalogVoterCount >= catalog.MinVoterCount || state.GetShardCount() > 0 {
-		l.placeShards(ctx, nodes, getOptions(catalog.RoleHot, l.replica.client.options.MaxShardVoters))
+		options := getOptions(catalog.RoleHot, l.replica.client.options.MaxShardVoters)
+		options.DelaysZoneRepair = delaysZoneRepair
+		l.placeShards(ctx, nodes, options)
 	}
 }
 
@@ -62,7 +63,6 @@ func (l *leader) placeShards(ctx context.Context, nodes []*catalog.Node, options
 		}
 	}
 	options.Weights = l.updateWeights(ctx, nodes)
-	options.DelaysZoneRepair = l.zones.ShouldDelayRepair(l.computeMeanLoad(nodes), time.Now())
 	changes := map[model.ShardID][]model.NodeID{}
 	for index, desiredNodes := range placement.PlaceGroups(nodes, current, options) {
 		lacksInitialNodes := len(shards) == 0 && len(nodes) < cluster.InitialNodeCount
@@ -91,15 +91,4 @@ func (l *leader) updateWeights(ctx context.Context, nodes []*catalog.Node) catal
 		l.propose(ctx, catalog.Command{SetWeights: &weights})
 	}
 	return state.GetWeights()
-}
-
-// computeMeanLoad returns the mean admission.Load.Busy of the nodes that can lead shards.
-func (l *leader) computeMeanLoad(nodes []*catalog.Node) float64 {
-	totalLoad, count := 0.0, 0
-	for _, node := range nodes {
-		if node.IsEligible(catalog.RoleHot) && canLead(node) {
-			totalLoad, count = totalLoad+l.getHeartbeat(node.ID).load.Busy, count+1
-		}
-	}
-	return totalLoad / float64(max(count, 1))
 }

@@ -103,6 +103,9 @@ func (m *ZoneMonitor) ShouldDelayRepair(meanLoad float64, now time.Time) bool {
 		m.healthyAt = now
 		return false
 	}
+	if m.healthyAt.IsZero() { // This node has started during the outage.
+		m.healthyAt = now
+	}
 	if meanLoad >= minBusyLoad {
 		m.busyAt = now
 	}

@@ -113,3 +113,13 @@ func TestOnlyABusyClusterDelaysTheRepairOfAZone(t *testing.T) {
 		}
 	}
 }
+
+func TestMonitorThatStartsDuringAnOutageDelaysTheRepair(t *testing.T) {
+	s := &simulation{nodes: newNodes(9, 3), groups: make([][]model.NodeID, 18), maxVoterCount: 5, now: time.Unix(1e9, 0)}
+	s.converge(t)
+	s.setFirstZone(false, true)
+	s.zones, s.meanLoad = ZoneMonitor{}, minBusyLoad
+	if moveCount := s.converge(t).moveCount; moveCount > 0 {
+		t.Errorf("move_count=%d in a busy cluster, expected 0", moveCount)
+	}
+}

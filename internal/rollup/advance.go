@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -56,31 +55,29 @@ func (f *follower) advanceGroup(ctx context.Context, group []*replica, previous 
 	for _, r := range group {
 		record.Partitions = append(record.Partitions, r.partition)
 	}
-	var mutex sync.Mutex
-	fetchPartials := func(ctx context.Context, node model.Peer, ranges []epochRange) error {
+	fetchPartials := func(ctx context.Context, node model.Peer, ranges []epochRange) (partialsResponse, error) {
 		request := partialsRequest{Ranges: listEntries(ranges), Partitions: record.Partitions}
 		for _, next := range ranges {
 			request.NormalizesPoints = append(request.NormalizesPoints, positions[next.epochIndex].NormalizesPoints)
 		}
 		compressedData, err := f.options.Transport.Call(ctx, node, rpc.Bulk, partialsMethod, wire.Marshal(request))
 		if err != nil {
-			return err
+			return partialsResponse{}, err
 		}
 		f.metrics.receivedBytes.Add(float64(len(compressedData)))
 		response := partialsResponse{Compressed: compressedData}
 		for _, next := range ranges {
 			response.EpochIndexes = append(response.EpochIndexes, next.epochIndex)
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		record.Responses = append(record.Responses, response)
-		return nil
+		return response, nil
 	}
 	missingRanges := f.addDeliveredPartials(record, group, listEpochRanges(previous, positions))
 	f.metrics.requestedRanges.Add(float64(len(missingRanges)))
-	if err := f.callLogHolders(ctx, missingRanges, nil, fetchPartials); err != nil {
+	responses, err := callLogHolders(ctx, f.replicaSet, missingRanges, nil, fetchPartials)
+	if err != nil {
 		return err
 	}
+	record.Responses = append(record.Responses, responses...)
 	if err := f.applyAdvance(ctx, record, group); err != nil {
 		return err
 	}

@@ -113,6 +113,19 @@ func TestFollowerSummarizesForAStalledLeader(t *testing.T) {
 	c.verifyStoredReads()
 }
 
+// The leader prepares no cut, so it does not refuse the requests.
+func TestRequestToAStalledLeaderIsRepeatedOnAFollower(t *testing.T) {
+	c, random := newTestCluster(t, 3), rand.New(rand.NewPCG(1, 1))
+	c.stores[1].logs = stalledLogs{make(chan struct{}, 1)}
+	c.appendToAllShards(random)
+	c.sealEpoch()
+	c.runOnAll((*Store).followEpochs)
+	c.verifyStoredReads()
+	if delay := c.stores[0].getHedgeDelay(c.stores[1].self.ID, 0); delay != slowHolderHedgeDelay {
+		t.Errorf("the next hedge has delay=%s, expected %s", delay, slowHolderHedgeDelay)
+	}
+}
+
 func TestStalledReplicaDoesNotDelayACut(t *testing.T) {
 	c, random := newTestCluster(t, 3), rand.New(rand.NewPCG(1, 1))
 	callResults := make(chan error, 1)

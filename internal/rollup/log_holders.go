@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -14,33 +13,65 @@ import (
 	"github.com/epochstore/epochstore/internal/rpc"
 )
 
-const fetchTimeout = 30 * time.Second
+const (
+	fetchTimeout = 30 * time.Second
+	// No replica advances until it has all partials, so one slow leader would delay all queries. A request is repeated on
+	// the next holder after holderHedgeDelay, or after slowHolderHedgeDelay if that has won within slowHolderMemory.
+	holderHedgeDelay, slowHolderHedgeDelay, slowHolderMemory = time.Second, 50 * time.Millisecond, 10 * time.Second
+	// maxHedgedHolderCount leaves out the followers that would have to fetch the payloads from those before them.
+	maxHedgedHolderCount = 3
+)
 
-// callLogHolders calls the best node of each range that is not in excludedNodeIDs, and after a failure the next one.
-func (s *replicaSet) callLogHolders(
-	ctx context.Context, ranges []epochRange, excludedNodeIDs []model.NodeID,
-	call func(context.Context, model.Peer, []epochRange) error,
-) error {
+// callLogHolders calls the best node of each range that is not in excludedNodeIDs, and after a failure or a delay the next
+// one. Each range is in exactly one of the results.
+func callLogHolders[Result any](
+	ctx context.Context, s *replicaSet, ranges []epochRange, excludedNodeIDs []model.NodeID,
+	call func(context.Context, model.Peer, []epochRange) (Result, error),
+) ([]Result, error) {
 	byNode := map[model.Peer][]epochRange{}
 	for _, next := range ranges {
 		node, exists := s.chooseNode(next.entries, excludedNodeIDs)
 		if !exists {
-			return model.Errorf(model.CodeUnavailable, "no reachable node has the log range=%+v", next.entries)
+			return nil, model.Errorf(model.CodeUnavailable, "no reachable node has the log range=%+v", next.entries)
 		}
 		byNode[node] = append(byNode[node], next)
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	nodes := slices.Collect(maps.Keys(byNode))
-	return admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) error {
+	results := make([][]Result, len(nodes))
+	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
 		node := nodes[index]
-		err := call(ctx, node, byNode[node])
-		if err == nil || ctx.Err() != nil || model.HasCode(err, model.CodeGone) ||
-			model.HasCode(err, model.CodeRateLimited) {
-			return err
+		options := admission.HedgeOptions{
+			AttemptCount: 2, Delay: s.getHedgeDelay(node.ID, len(excludedNodeIDs)), IsFinal: func(err error) bool {
+				return model.HasCode(err, model.CodeGone) || model.HasCode(err, model.CodeRateLimited)
+			},
 		}
-		return s.callLogHolders(ctx, byNode[node], append(slices.Clip(excludedNodeIDs), node.ID), call)
+		results[index], err = admission.Hedge(ctx, options, func(ctx context.Context, attempt admission.Attempt) ([]Result, error) {
+			if attempt.Index == 0 {
+				result, err := call(ctx, node, byNode[node])
+				return []Result{result}, err
+			}
+			otherResults, err := callLogHolders(ctx, s, byNode[node], append(slices.Clip(excludedNodeIDs), node.ID), call)
+			if err == nil {
+				s.slowHolders.Store(node.ID, time.Now())
+			}
+			return otherResults, err
+		})
+		return err
 	})
+	return slices.Concat(results...), err
+}
+
+// getHedgeDelay returns admission.HedgeOptions.Delay for a node that follows precedingCount others.
+func (s *replicaSet) getHedgeDelay(id model.NodeID, precedingCount int) time.Duration {
+	if precedingCount+1 >= maxHedgedHolderCount {
+		return 0
+	}
+	if slowAt, exists := s.slowHolders.Load(id); exists && time.Since(slowAt.(time.Time)) < slowHolderMemory {
+		return slowHolderHedgeDelay
+	}
+	return holderHedgeDelay
 }
 
 func listEntries(ranges []epochRange) []model.LogRange {
@@ -83,14 +114,10 @@ func (s *replicaSet) fetchUnflushedExtents(
 			ranges = append(ranges, epochRange{entries: entries})
 		}
 	}
-	var mutex sync.Mutex
-	err = s.callLogHolders(ctx, ranges, nil, func(ctx context.Context, node model.Peer, ranges []epochRange) error {
-		receivedSegments, err := rpc.Invoke[[]model.LogRange, []model.Segment](
-			ctx, s.options.Transport, node, rpc.Bulk, extentsMethod, listEntries(ranges))
-		mutex.Lock()
-		defer mutex.Unlock()
-		extents = append(extents, receivedSegments...)
-		return err
-	})
-	return extents, err
+	responses, err := callLogHolders(ctx, s, ranges, nil,
+		func(ctx context.Context, node model.Peer, ranges []epochRange) ([]model.Segment, error) {
+			return rpc.Invoke[[]model.LogRange, []model.Segment](
+				ctx, s.options.Transport, node, rpc.Bulk, extentsMethod, listEntries(ranges))
+		})
+	return slices.Concat(responses...), err
 }

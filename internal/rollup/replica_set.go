@@ -2,6 +2,7 @@ package rollup
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,7 @@ type replicaSet struct {
 	repairRequests chan struct{} // Has a buffer of one.
 
 	dividedFlushes *cache.Cache[model.PartID, *catalog.Part] // See listLaterParts.
+	slowHolders    sync.Map                                  // By model.NodeID, when another node last answered for it. See slowHolderMemory.
 }
 
 func (s *replicaSet) requestRepair() {

@@ -77,3 +77,28 @@ func TestFollowerOfAnIdleShardReleasesItsBuiltRows(t *testing.T) {
 		t.Errorf("backlog=%+v after the release, expected none", manager.GetBacklog())
 	}
 }
+
+func TestFollowerFlushesItsBuiltRowsOnlyIfTheyFillItsMemtables(t *testing.T) {
+	cluster := newTestCluster(t)
+	position := cluster.mustSend(t, newTestBatch(Metadata{}, strings.Repeat("x", 1000), 0)).Position
+	follower := cluster.nodes[1]
+	follower.catchUp(position.Index)
+	manager := follower.replica.manager
+	if _, err := manager.ReadLog(t.Context(), model.LogRange{Through: position.Index}, testTenant, model.Logs); err != nil {
+		t.Fatal(err)
+	}
+	manager.maintainReplicas(time.Now())
+	builtBytes := manager.GetBacklog().TotalBytes
+	for _, testCase := range []struct {
+		limitBytes    int64
+		expectedCount int
+	}{{builtBytes * 5 / 2, 0}, {builtBytes * 3 / 2, 1}} {
+		manager.options.MemtableBytes = testCase.limitBytes
+		if due := manager.maintainReplicas(time.Now()); len(due) != testCase.expectedCount {
+			t.Errorf("case=%+v: due_count=%d with built_bytes=%d", testCase, len(due), builtBytes)
+		}
+	}
+	if err := follower.replica.flush(t.Context()); err != nil || getFlushedIndex(follower, 0) != position.Index {
+		t.Errorf("flushed_index=%d and error=%v, expected %d", getFlushedIndex(follower, 0), err, position.Index)
+	}
+}

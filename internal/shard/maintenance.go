@@ -125,8 +125,11 @@ func (m *Manager) maintainReplicas(now time.Time) (due []*replica) {
 			r.schedule.buildIndex = usage.lastQueued
 		}
 		switch unflushedBytes := usage.unflushedBytes + headerBytes; {
-		case r.schedule.isFlushing.Load() || !isNeeded:
-		case unflushedBytes >= m.options.FlushBytes || !now.Before(r.schedule.flushAt):
+		case r.schedule.isFlushing.Load():
+		// A follower has built rows for reads, or as an earlier leader. If a slow leader flushed them late, this node would
+		// refuse the batches of its own shards.
+		case !isNeeded && (!isUnderPressure || usage.unflushedBytes == 0):
+		case isNeeded && (unflushedBytes >= m.options.FlushBytes || !now.Before(r.schedule.flushAt)):
 			due = append(due, r)
 		default:
 			idleBytes += unflushedBytes
