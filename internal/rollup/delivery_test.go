@@ -121,7 +121,7 @@ func TestRequestToAStalledLeaderIsRepeatedOnAFollower(t *testing.T) {
 	c.sealEpoch()
 	c.runOnAll((*Store).followEpochs)
 	c.verifyStoredReads()
-	if delay := c.stores[0].getHedgeDelay(c.stores[1].self.ID, 0); delay != slowHolderHedgeDelay {
+	if delay := c.stores[0].getHedgeDelay(c.stores[1].self.ID, nil, 0); delay != slowHolderHedgeDelay {
 		t.Errorf("the next hedge has delay=%s, expected %s", delay, slowHolderHedgeDelay)
 	}
 }

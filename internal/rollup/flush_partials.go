@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
@@ -18,20 +19,34 @@ import (
 func (s *summarizer) listFlushPartials(
 	ctx context.Context, flush *catalog.Part, entries model.LogRange, rules summary.Tables,
 ) ([]*logPartials, error) {
+	defer func() { s.flushReadAt.Store(new(time.Now())) }()
 	bounds := []uint64{max(entries.After, flush.Log.After), min(entries.Through, flush.Log.Through)}
-	build := func(ctx context.Context) (*dividedPartials, int64, error) {
-		return s.buildFlushPartials(ctx, flush, s.listCuts(flush.Log, bounds), rules)
+	getPartials := func(entries model.LogRange) (*dividedPartials, error) {
+		return s.flushPartials.GetOrCompute(ctx, partialsKey{entries, rules},
+			func(ctx context.Context) (*dividedPartials, int64, error) {
+				return s.buildFlushPartials(ctx, flush, s.listCuts(entries, bounds), rules)
+			})
 	}
-	epochPartials, err := s.logPartials.GetOrCompute(ctx, partialsKey{flush.Log, true, rules}, build)
+	epochPartials, err := getPartials(flush.Log)
 	if err == nil &&
 		(!slices.Contains(epochPartials.cuts, bounds[0]) || !slices.Contains(epochPartials.cuts, bounds[1])) {
-		epochPartials, _, err = build(ctx)
+		// A delivery can end between two cuts.
+		epochPartials, err = getPartials(model.LogRange{Shard: entries.Shard, After: bounds[0], Through: bounds[1]})
 	}
 	if err != nil {
 		return nil, err
 	}
 	return epochPartials.partials[slices.Index(epochPartials.cuts, bounds[0]):slices.Index(epochPartials.cuts,
 		bounds[1])], nil
+}
+
+// expireFlushPartials frees the partials of flushes once no replica catches up.
+func (s *summarizer) expireFlushPartials(context.Context) error {
+	if readAt := s.flushReadAt.Load(); readAt != nil && time.Since(*readAt) > fetchTimeout &&
+		s.flushReadAt.CompareAndSwap(readAt, nil) {
+		s.flushPartials.Clear()
+	}
+	return nil
 }
 
 // listCuts returns bounds, the bounds of entries, and the cuts of readable epochs between those, in ascending order.
@@ -44,6 +59,7 @@ func (s *summarizer) listCuts(entries model.LogRange, bounds []uint64) []uint64 
 	return slices.Compact(cuts)
 }
 
+// buildFlushPartials summarizes the rows between the first and the last of cuts.
 func (s *summarizer) buildFlushPartials(
 	ctx context.Context, flush *catalog.Part, cuts []uint64, rules summary.Tables,
 ) (_ *dividedPartials, sizeBytes int64, _ error) {
@@ -61,8 +77,9 @@ func (s *summarizer) buildFlushPartials(
 		}
 		rowsByRange := make([][]uint32, len(partials))
 		for row, logIndex := range source.FindColumn(block.ColumnLogIndex, block.Int).Ints {
-			index, _ := slices.BinarySearch(cuts[1:], uint64(logIndex))
-			rowsByRange[index] = append(rowsByRange[index], uint32(row))
+			if index, _ := slices.BinarySearch(cuts, uint64(logIndex)); 0 < index && index < len(cuts) {
+				rowsByRange[index-1] = append(rowsByRange[index-1], uint32(row))
+			}
 		}
 		for index := 0; index < len(partials) && err == nil; index++ {
 			if rows := rowsByRange[index]; len(rows) > 0 {

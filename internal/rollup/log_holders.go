@@ -18,6 +18,8 @@ const (
 	// No replica advances until it has all partials, so one slow leader would delay all queries. A request is repeated on
 	// the next holder after holderHedgeDelay, or after slowHolderHedgeDelay if that has won within slowHolderMemory.
 	holderHedgeDelay, slowHolderHedgeDelay, slowHolderMemory = time.Second, 50 * time.Millisecond, 10 * time.Second
+	// flushHedgeDelay applies if a range is flushed, because each node that is asked summarizes that whole flush.
+	flushHedgeDelay = 10 * time.Second
 	// maxHedgedHolderCount leaves out the followers that would have to fetch the payloads from those before them.
 	maxHedgedHolderCount = 3
 )
@@ -43,7 +45,8 @@ func callLogHolders[Result any](
 	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
 		node := nodes[index]
 		options := admission.HedgeOptions{
-			AttemptCount: 2, Delay: s.getHedgeDelay(node.ID, len(excludedNodeIDs)), IsFinal: func(err error) bool {
+			AttemptCount: 2, Delay: s.getHedgeDelay(node.ID, byNode[node], len(excludedNodeIDs)),
+			IsFinal: func(err error) bool {
 				return model.HasCode(err, model.CodeGone) || model.HasCode(err, model.CodeRateLimited)
 			},
 		}
@@ -63,10 +66,15 @@ func callLogHolders[Result any](
 	return slices.Concat(results...), err
 }
 
-// getHedgeDelay returns admission.HedgeOptions.Delay for a node that follows precedingCount others.
-func (s *replicaSet) getHedgeDelay(id model.NodeID, precedingCount int) time.Duration {
+// getHedgeDelay returns admission.HedgeOptions.Delay for ranges on a node that follows precedingCount others.
+func (s *replicaSet) getHedgeDelay(id model.NodeID, ranges []epochRange, precedingCount int) time.Duration {
 	if precedingCount+1 >= maxHedgedHolderCount {
 		return 0
+	}
+	if slices.ContainsFunc(ranges, func(next epochRange) bool {
+		return next.entries.After < s.options.Catalog.State().GetShard(next.entries.Shard).FlushedIndex
+	}) {
+		return flushHedgeDelay
 	}
 	if slowAt, exists := s.slowHolders.Load(id); exists && time.Since(slowAt.(time.Time)) < slowHolderMemory {
 		return slowHolderHedgeDelay

@@ -30,6 +30,9 @@ type summarizer struct {
 	parts       query.PartOpener
 	logPartials *cache.Cache[partialsKey, *dividedPartials]
 	prepared    *cache.Cache[deliveryKey, preparedRange]
+	// flushPartials was last used at flushReadAt, or is empty if that is nil.
+	flushPartials *cache.Cache[partialsKey, *dividedPartials]
+	flushReadAt   atomic.Pointer[time.Time]
 	// preparingSince is the start of the running preparePartials, or nil.
 	preparingSince atomic.Pointer[time.Time]
 }
@@ -68,10 +71,9 @@ type dividedPartials struct {
 	cuts     []uint64 // Of a flush: the bounds of those ranges.
 }
 
-// partialsKey identifies the dividedPartials of a requested range, or of a whole flush.
+// partialsKey identifies the dividedPartials of a log range.
 type partialsKey struct {
 	entries model.LogRange
-	isFlush bool
 	rules   summary.Tables // A result of selectPointRules.
 }
 

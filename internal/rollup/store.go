@@ -74,6 +74,9 @@ const (
 	preparedPercent = 3 // At the full load, about maxResumeLag of the partials of the shards that a node leads.
 	// inboxPercent outlasts fetchTimeout. A replica that has lost deliveries needs flushes, and then falls further behind.
 	inboxPercent = 6
+	// flushPercent holds the partials of two flushes of each led shard. With less, each advance of each node that catches up
+	// would summarize them again. It is empty otherwise, and replicas that catch up use little of viewPercent.
+	flushPercent = 20
 )
 
 const (
@@ -115,8 +118,9 @@ func NewStore(options Options) *Store {
 	s.checkTurn = admission.NewSemaphore(admission.SemaphoreOptions{Capacity: 1})
 	s.summarizer = &summarizer{
 		nodeID: set.self.ID, catalog: options.Catalog, logs: options.Logs, parts: options.Parts,
-		logPartials: cache.New[partialsKey, *dividedPartials](set.getMemoryShare(partialPercent)),
-		prepared:    cache.New[deliveryKey, preparedRange](set.getMemoryShare(preparedPercent)),
+		logPartials:   cache.New[partialsKey, *dividedPartials](set.getMemoryShare(partialPercent)),
+		flushPartials: cache.New[partialsKey, *dividedPartials](set.getMemoryShare(flushPercent)),
+		prepared:      cache.New[deliveryKey, preparedRange](set.getMemoryShare(preparedPercent)),
 	}
 	s.deliverer = &deliverer{replicaSet: set, source: s.summarizer}
 	s.checkpointer = &checkpointer{
@@ -178,6 +182,7 @@ func (s *Store) Run(ctx context.Context) {
 	tasks.Go(func() { s.repeatTask(ctx, "readiness", placementInterval, nil, s.pollReadiness) })
 	tasks.Go(func() { s.watchEpochs(ctx) })
 	tasks.Go(func() { s.repeatTask(ctx, "maintain", maintenanceInterval, nil, s.maintainReplicas) })
+	tasks.Go(func() { s.repeatTask(ctx, "expire", maintenanceInterval, nil, s.expireFlushPartials) })
 	tasks.Go(func() { s.repeatTask(ctx, "repair", rebuildInterval, s.repairRequests, s.repairRecentGaps) })
 	tasks.Go(func() { s.repeatTask(ctx, "rebuild", rebuildInterval, nil, s.rebuildInBackground) })
 	tasks.Go(func() { s.repeatTask(ctx, "sync", journalSyncInterval, nil, s.syncJournal) })

@@ -99,6 +99,10 @@ func (m *memtable) decodeLogEntry(
 		if err != nil {
 			return fmt.Errorf("read log entry index=%d: %w", index, err)
 		}
+		if err := m.manager.decodeSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer m.manager.decodeSlots.Release(1)
 		logEntry.payload.Options.VisitChunk, logEntry.payload.Options.ChunkBytes = visitChunk, chunkBytes
 		records, err = logEntry.payload.decode()
 		if err != nil {

@@ -75,6 +75,8 @@ type Manager struct {
 	batchIndex    *batchindex.Index
 	oversizedSlot *semaphore.Weighted // See acquireOversizedSlot.
 	flushSlots    *semaphore.Weighted // Leaves processors for acknowledgements and queries.
+	decodeSlots   *semaphore.Weighted // Of log entries. A new leader of many shards would otherwise starve Raft.
+	searches      leaderSearches
 	tableSlots    *semaphore.Weighted // Each release and each plan of a spill builds a table.
 	splitSlot     *semaphore.Weighted
 	groupCommit   groupCommit
@@ -102,6 +104,7 @@ func NewManager(options Options) *Manager {
 	m := &Manager{
 		options: options, gapTimeout: gapTimeout,
 		oversizedSlot: semaphore.NewWeighted(1),
+		decodeSlots:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		flushSlots:    semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
 		tableSlots:    semaphore.NewWeighted(2),
 		splitSlot:     semaphore.NewWeighted(1),

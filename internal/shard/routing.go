@@ -35,13 +35,21 @@ func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func
 	backoff := admission.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
 	for {
 		triedNodeIDs = append(triedNodeIDs[:0], silentNodeIDs...)
-		for target := m.chooseTarget(shard, model.Peer{}, triedNodeIDs); target.ID != 0 &&
-			time.Now().Before(deadline); {
+		target := m.chooseTarget(shard, model.Peer{}, nil)
+		firstTarget := target.ID
+		if slices.Contains(silentNodeIDs, target.ID) {
+			target = m.chooseTarget(shard, model.Peer{}, triedNodeIDs)
+		}
+		canStart, otherReasons := m.searches.tryStartRound(shard, firstTarget)
+		for canStart && target.ID != 0 && time.Now().Before(deadline) {
 			startedAt := time.Now()
 			err := call(target)
 			if !model.HasCode(err, model.CodeNotLeader) {
 				if len(triedNodeIDs) > 0 {
 					m.setLeaderHint(shard, target)
+				}
+				if ctx.Err() == nil {
+					m.searches.recordAnswer(shard)
 				}
 				return err
 			}
@@ -55,9 +63,12 @@ func (m *Manager) CallLeader(ctx context.Context, shard model.ShardID, call func
 			}
 			target = m.chooseTarget(shard, model.AsError(err).Leader, triedNodeIDs)
 		}
+		if canStart {
+			m.searches.recordFailure(shard, firstTarget, strings.Join(reasons, "; "))
+		}
 		if time.Now().After(deadline) {
 			return model.Errorf(model.CodeUnavailable, "shard=%d has no reachable leader: %s",
-				shard, cmp.Or(strings.Join(reasons, "; "), "no replica is known"))
+				shard, cmp.Or(strings.Join(reasons, "; "), otherReasons, "no replica is known"))
 		}
 		if err := backoff.Wait(ctx); err != nil {
 			return err

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,6 +68,35 @@ func TestCallLeaderWithoutALeaderIsUnavailable(t *testing.T) {
 		})
 		if !model.HasCode(err, model.CodeUnavailable) {
 			t.Errorf("CallLeader returned error=%v, expected code=%s", err, model.CodeUnavailable)
+		}
+	})
+}
+
+func TestCallsShareTheSearchForALeader(t *testing.T) {
+	const callerCount, electionTime = 1000, 3 * time.Second
+	manager := newRoutingManager(t)
+	synctest.Test(t, func(t *testing.T) {
+		var refusalCount atomic.Int64
+		var callers sync.WaitGroup
+		startedAt := time.Now()
+		for range callerCount {
+			time.Sleep(time.Millisecond)
+			callers.Go(func() {
+				err := manager.CallLeader(t.Context(), 0, func(target model.Peer) error {
+					if time.Since(startedAt) >= electionTime && target.ID == 3 {
+						return nil
+					}
+					refusalCount.Add(1)
+					return model.Errorf(model.CodeNotLeader, "no leader")
+				})
+				if elapsedTime := time.Since(startedAt); err != nil || elapsedTime > electionTime+maxSearchInterval+maxRetryDelay {
+					t.Errorf("CallLeader returned error=%v after %s", err, elapsedTime)
+				}
+			})
+		}
+		callers.Wait()
+		if count := refusalCount.Load(); count > callerCount/2 {
+			t.Errorf("refusal_count=%d for caller_count=%d", count, callerCount)
 		}
 	})
 }
