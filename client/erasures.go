@@ -69,6 +69,7 @@ type Erasure struct {
 	ErasureFilter
 	RevokeSnapshots bool      `json:"revoke_snapshots"`
 	State           string    `json:"state"`
+	Canceled        bool      `json:"canceled,omitempty"` // It masks no more rows, and will end as ErasureCanceled.
 	WaitsFor        string    `json:"waits_for,omitempty"`
 	Remaining       []string  `json:"remaining,omitempty"`
 	StartedAt       time.Time `json:"started_at"`
@@ -125,7 +126,8 @@ func (c *Client) RevokeErasureSnapshots(ctx context.Context, id string) (Erasure
 	return c.callErasure(ctx, http.MethodPost, id, "/revoke-snapshots")
 }
 
-// CancelErasure stops an erasure. The rows that it has masked stay so. Canceling it again is not an error.
+// CancelErasure ends the scan of an erasure. The rows that it has masked stay so, and it still masks their quotes in
+// derived data. A second call ends that too. Canceling one that has ended so is not an error.
 func (c *Client) CancelErasure(ctx context.Context, id string) (Erasure, error) {
 	erasure, err := c.callErasure(ctx, http.MethodPost, id, "/cancel")
 	if IsRefusal(err, http.StatusConflict) {

@@ -449,7 +449,7 @@ paths:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     post:
       operationId: cancelErasure
-      summary: Stop an erasure; the rows that it has masked stay so
+      summary: End the scan of an erasure, or on a second call its later phases; masked rows stay so
       responses:
         '200': {description: Success., content: {application/json: {schema: {$ref: '#/components/schemas/Erasure'}}}}
         default: {$ref: '#/components/responses/Error'}
@@ -1428,6 +1428,7 @@ components:
         state:
           type: string
           enum: [masking_rows, awaiting_snapshots, masking_derived_data, deleting_copies, complete, incomplete, canceled, interrupted]
+        canceled: {type: boolean, description: It masks no more rows. Its last state will be canceled.}
         waits_for: {type: string}
         remaining: {type: array, items: {type: string}, description: Where the values stay. The last state is then incomplete.}
         started_at: {$ref: '#/components/schemas/Time'}

@@ -45,17 +45,20 @@ type Erasure struct {
 	// RuleDigest identifies a repeat, from model.Version060 on. It outlasts the erasure only if hasUnmaskedCopies, and is
 	// too short to reveal a value.
 	RuleDigest uint16 `cbor:",omitempty"`
-	// HasMatchRules is true if a rule is not that of an attribute, and LacksLabelScan until the end of ErasingRows if a rule
-	// file of the tenant derives a label. Both are false before model.Version060.
+	// HasMatchRules is true if a rule is not that of an attribute, from model.Version060 on. Only release 0.6.0
+	// has set LacksLabelScan, until the end of ErasingRows if a rule file of the tenant derives a label.
 	HasMatchRules, LacksLabelScan bool `cbor:",omitempty"`
 	// IncompletePredecessor is the ID of findIncompletePredecessor at the completion, or zero.
 	IncompletePredecessor uint64 `cbor:",omitempty"`
 	RevokesSnapshots      bool   `cbor:",omitempty"`
-	Phase                 ErasurePhase
-	Wait                  string `cbor:",omitempty"` // What it waits for, as a sentence for the operator.
-	StartedAt             int64  // Unix nanoseconds.
-	EndedAt               int64  `cbor:",omitempty"`
-	RowsMaskedAt          int64  `cbor:",omitempty"` // The end of ErasingRows. It is zero before model.Version060.
+	// IsCanceled is true if a cancel has ended its scan after it has masked rows. The later phases still run, because no
+	// other erasure can find the quotes of those values. It is false before model.Version070.
+	IsCanceled   bool `cbor:",omitempty"`
+	Phase        ErasurePhase
+	Wait         string `cbor:",omitempty"` // What it waits for, as a sentence for the operator.
+	StartedAt    int64  // Unix nanoseconds.
+	EndedAt      int64  `cbor:",omitempty"`
+	RowsMaskedAt int64  `cbor:",omitempty"` // The end of ErasingRows. It is zero before model.Version060.
 
 	// Step rises with each fence and each EndsStep, so that the command of an outdated coordinator fails.
 	Step uint32
@@ -158,7 +161,7 @@ func (p *Part) isLostFlush() bool {
 }
 
 func (e *Erasure) selects(part *Part) bool {
-	return e.Phase == ErasingRows && e.GetScanSelector().Matches(part) ||
+	return e.Phase == ErasingRows && (!e.IsCanceled || e.MasksResults) && e.GetScanSelector().Matches(part) ||
 		e.Phase == ErasingDerived && e.HasDerivedRows(part)
 }
 
@@ -194,7 +197,7 @@ type ErasureProgress struct {
 	HasUnattributedMatches     bool  `cbor:",omitempty"` // Only with Erasure.HasOmittedMatches.
 	HasLongerAddresses         bool  `cbor:",omitempty"`
 
-	LabelMatches redact.LabelMatches `cbor:",omitzero"` // Only with Erasure.MasksResults.
+	LabelMatches redact.LabelMatches `cbor:",omitzero"`
 }
 
 // MaskCommand replaces a live Rewritten part, from the next epoch on, by one with the same rows and other values.
@@ -269,7 +272,7 @@ func (c *contents) beginErasure(erasure Erasure) error {
 		return model.Errorf(model.CodeConflict, "erasure_count=%d are running, which is the limit; "+
 			"wait for one, or cancel one", runningCount)
 	}
-	erasure.LacksEarlierValues = slices.ContainsFunc(finished, erasure.sharesAttributeWith)
+	erasure.LacksEarlierValues = slices.ContainsFunc(finished, func(other Erasure) bool { return c.hidesValues(&other, &erasure) })
 	c.Erasures = append(slices.Clone(c.Erasures), erasure)
 	if len(c.Erasures) > maxErasureCount {
 		c.Erasures = slices.DeleteFunc(c.Erasures, func(other Erasure) bool { return other.ID == finished[0].ID })
@@ -290,7 +293,7 @@ func (c *contents) updateErasure(command *ErasureCommand) error {
 	case !erasure.IsRunning():
 		err = model.Errorf(model.CodeConflict, "erasure id=%016x has already ended", erasure.ID)
 	case command.Cancels:
-		c.setErasurePhase(&erasure, ErasureCanceled)
+		c.cancelErasure(&erasure)
 	case command.RevokesSnapshots:
 		erasure.RevokesSnapshots = true
 	case command.Step != erasure.Step:
@@ -315,13 +318,28 @@ func (c *contents) updateErasure(command *ErasureCommand) error {
 		previous := &c.Erasures[index]
 		c.Erasures = slices.Clone(c.Erasures)
 		c.Erasures[index] = erasure
-		if command.Cancels {
+		switch {
+		case command.Cancels && !erasure.IsRunning():
 			c.propagateCancel(&erasure)
-		} else if erasure.Phase == DeletingCopies {
+		case c.ClusterVersion < model.Version070 && erasure.Phase == DeletingCopies:
 			c.restartAwaitingDeletions(previous)
+		case c.ClusterVersion >= model.Version070 && erasure.Phase == ErasureComplete:
+			c.forgetErasedLabels(previous)
 		}
 	}
 	return err
+}
+
+// cancelErasure ends the scan of the tenant's rows. A second cancel, or one without masks to follow up, ends erasure.
+func (c *contents) cancelErasure(erasure *Erasure) {
+	if c.ClusterVersion < model.Version070 || erasure.IsCanceled || erasure.MaskedRows == 0 || erasure.Phase == DeletingCopies {
+		c.setErasurePhase(erasure, ErasureCanceled)
+		return
+	}
+	if erasure.IsCanceled, erasure.RevokesSnapshots = true, false; erasure.Phase == ErasingRows && !erasure.MasksResults {
+		erasure.Scan = ErasureScan{}
+		c.endErasureStep(erasure)
+	}
 }
 
 func (e *Erasure) addProgress(progress *ErasureProgress) {
@@ -336,6 +354,9 @@ func (e *Erasure) addProgress(progress *ErasureProgress) {
 }
 
 func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
+	if phase == ErasureComplete && erasure.IsCanceled {
+		phase = ErasureCanceled
+	}
 	if phase == ErasureComplete {
 		erasure.IncompletePredecessor = c.findIncompletePredecessor(erasure)
 	}
@@ -343,13 +364,18 @@ func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
 		if !erasure.hasUnmaskedCopies() {
 			erasure.RuleDigest = 0
 		}
-		erasure.AttributeHashes, erasure.HasUnfinishedMatches = erasure.listUnfinishedAttributes(), erasure.hasUnfinishedMatches()
+		if c.ClusterVersion < model.Version070 || !erasure.HasOmittedValues { // Otherwise some quotes are unmasked.
+			erasure.AttributeHashes = erasure.listUnfinishedAttributes()
+		}
+		erasure.HasUnfinishedMatches = erasure.hasUnfinishedMatches()
 	}
 	erasure.Phase, erasure.Step, erasure.Scan, erasure.Wait = phase, erasure.Step+1, ErasureScan{}, ""
 	erasure.PartsDeletedAt, erasure.WritesEndedAt = 0, 0
 	if !erasure.IsRunning() {
 		erasure.SealedRules, erasure.SealedValues, erasure.EndedAt = nil, nil, c.getImportTime()
-		erasure.LabelMatches = redact.LabelMatches{Derived: erasure.LabelMatches.ListUnexplained()}
+		erasure.LabelMatches = redact.LabelMatches{
+			Derived: erasure.LabelMatches.ListUnexplained(), Rules: erasure.LabelMatches.Rules,
+		}
 	}
 }
 
@@ -413,7 +439,7 @@ func (c *contents) endErasureStep(erasure *Erasure) {
 	case ErasingDerived:
 		c.setDeletionBounds(erasure)
 		for index := range c.Erasures { // RevokesSnapshots also ends the snapshots for which an awaited erasure waits now.
-			if other := &c.Erasures[index]; erasure.awaits(other) {
+			if other := &c.Erasures[index]; c.ClusterVersion < model.Version070 && erasure.awaits(other) {
 				erasure.BarrierEpoch = max(erasure.BarrierEpoch, other.BarrierEpoch, other.LastChangeEpoch)
 			}
 		}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -49,7 +48,7 @@ func TestCancelUpdatesTheRunningErasuresOfItsRows(t *testing.T) {
 		{"values", values, "checkout", ErasingRows, ErasureCounts{LacksEarlierValues: true}},
 		{"values without derived rows", values, "checkout", DeletingCopies, ErasureCounts{}},
 		{"values of another service", values, "mailer", ErasingRows, ErasureCounts{}},
-		{"matches", matches, "checkout", ErasingRows, ErasureCounts{HasOmittedMatches: true}},
+		{"matches", matches, "checkout", ErasingRows, ErasureCounts{HasOmittedMatches: true, LacksEarlierValues: true}},
 		{"matches after the scan", matches, "checkout", DeletingCopies, ErasureCounts{HasOmittedMatches: true, HasUnattributedMatches: true}},
 		{"matches of another service", matches, "mailer", DeletingCopies, ErasureCounts{}},
 		{"nothing collected", nil, "checkout", ErasingDerived, ErasureCounts{}},
@@ -73,10 +72,10 @@ func TestRepeatAwaitsTheErasureThatHasCollectedItsValues(t *testing.T) {
 		"nothing collected":          {nil, "checkout", false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := newFixtureAtVersion(t, testShardCount, model.Version060) // Its log must replay as it first applied.
 			before := f.beginOverlappedErasure(testCase.values, testCase.service, DeletingCopies)
-			if awaited := f.state.ListAwaitedErasures(&before); (len(awaited) > 0) != testCase.isAwaited {
-				t.Fatalf("awaited=%+v, expected is_awaited=%t", awaited, testCase.isAwaited)
+			if before.awaits(f.getErasure()) != testCase.isAwaited {
+				t.Fatalf("repeat=%+v, expected is_awaited=%t", before, testCase.isAwaited)
 			}
 			if first := f.getErasure(); testCase.isAwaited && before.BarrierEpoch < first.LastChangeEpoch {
 				t.Errorf("barrier_epoch=%d revokes no snapshot before last_change_epoch=%d", before.BarrierEpoch, first.LastChangeEpoch)
@@ -85,7 +84,7 @@ func TestRepeatAwaitsTheErasureThatHasCollectedItsValues(t *testing.T) {
 				f.updateErasure(ErasureCommand{EndsStep: true})
 			}
 			after, _ := f.state.GetErasure(before.ID)
-			if len(f.state.ListAwaitedErasures(&after))+len(f.state.ListAwaitedErasures(f.getErasure())) > 0 {
+			if after.awaits(f.getErasure()) || f.getErasure().awaits(&after) {
 				t.Error("an erasure awaits one that has masked its derived data")
 			}
 			if isRestarted := after.MaskedEpoch == f.getErasure().MaskedEpoch && after.Step > before.Step; isRestarted != testCase.isAwaited {
@@ -152,7 +151,7 @@ func TestErasureOfMatchesLacksTheValuesOfACanceledAttribute(t *testing.T) {
 		second := f.beginOverlappedErasure([]SealedValue{{Kind: redact.KindValue}}, "checkout", ErasingRows)
 		second.ID, second.AttributeHashes, second.HasMatchRules, second.RowsMaskedAt = second.ID+1, nil, hasMatchRules, 1
 		f.mustApply(Command{Erasure: &ErasureCommand{Begin: &second}})
-		isAwaited := len(f.state.ListAwaitedErasures(&second)) > 0
+		isAwaited := second.awaits(f.getErasure())
 		if f.state.HasUnfinishedMatches(&second.Selector) {
 			t.Error("a running erasure counts as one that has ended early")
 		}
@@ -168,7 +167,7 @@ func TestErasureOfMatchesLacksTheValuesOfACanceledAttribute(t *testing.T) {
 
 func TestRepeatNamesAnErasureThatWasCanceledBeforeItsScanOfLabels(t *testing.T) {
 	for _, testCase := range []struct{ derivesLabels, endsScan, isNamed bool }{{true, false, true}, {true, true, false}, {false, false, false}} {
-		f := newFixture(t)
+		f := newFixtureAtVersion(t, testShardCount, model.Version060)
 		part, rows := f.addMergedPart(), Selector{Tenant: testTenant, Times: model.AllTime}
 		first := Erasure{ID: testErasureID, RuleDigest: 1, LacksLabelScan: testCase.derivesLabels, Selector: rows}
 		f.mustApply(Command{Erasure: &ErasureCommand{Begin: &first}})
@@ -183,23 +182,82 @@ func TestRepeatNamesAnErasureThatWasCanceledBeforeItsScanOfLabels(t *testing.T) 
 	}
 }
 
-func TestOnlyTheLaterOfTwoEqualErasuresWaitsForAScan(t *testing.T) {
-	f := newFixture(t)
-	findPredecessor := func(id uint64, ruleDigest uint16, services ...string) uint64 {
-		erasure := Erasure{ID: id, RuleDigest: ruleDigest, Selector: Selector{Tenant: testTenant, Times: model.AllTime, Services: services}}
-		if _, err := f.state.GetErasure(id); err != nil {
-			f.mustApply(Command{Erasure: &ErasureCommand{Begin: &erasure}})
+// completeErasure begins erasure unless it exists, and returns it once it has ended.
+func (f *fixture) completeErasure(erasure Erasure) Erasure {
+	if _, err := f.state.GetErasure(erasure.ID); err != nil {
+		f.mustApply(Command{Erasure: &ErasureCommand{Begin: &erasure}})
+	}
+	for {
+		if erasure, _ = f.state.GetErasure(erasure.ID); !erasure.IsRunning() {
+			return erasure
 		}
-		return f.state.FindScanningPredecessor(&erasure)
+		f.mustApply(Command{Erasure: &ErasureCommand{ID: erasure.ID, Step: erasure.Step, EndsStep: true}})
 	}
-	const id = testErasureID
-	actual := []uint64{
-		findPredecessor(id, 1, "checkout"), findPredecessor(id+1, 1, "checkout"), findPredecessor(id+2, 2, "checkout"),
-		findPredecessor(id+3, 1, "mailer"), findPredecessor(id, 1, "checkout"),
-		findPredecessor(id+4, 1, "checkout", "ledger"), findPredecessor(id+5, 1), // A wider one has rows that no other masks.
+}
+
+func TestErasureFollowsOnlyTheEarlierOnesOfItsTenant(t *testing.T) {
+	f := newFixture(t)
+	f.beginErasure()
+	second, other := Erasure{ID: 2, Selector: Selector{Tenant: testTenant}}, Erasure{ID: 3, Selector: Selector{Tenant: "b"}}
+	f.mustApply(Command{Erasure: &ErasureCommand{Begin: &second}})
+	f.mustApply(Command{Erasure: &ErasureCommand{Begin: &other}})
+	for ; f.getErasure().IsRunning(); f.updateErasure(ErasureCommand{EndsStep: true}) {
+		isScanDelayed := f.state.FindPredecessor(&second, DeletingCopies) != nil
+		if isScanDelayed != (f.getErasure().Phase < DeletingCopies) || f.state.FindPredecessor(&second, ErasureComplete) == nil ||
+			f.state.FindPredecessor(&other, ErasureComplete) != nil || f.state.FindPredecessor(f.getErasure(), ErasureComplete) != nil {
+			t.Errorf("a predecessor is wrong while the first erasure has phase=%d", f.getErasure().Phase)
+		}
 	}
-	f.updateErasure(ErasureCommand{EndsStep: true})
-	if actual, expected := append(actual, findPredecessor(id+1, 1, "checkout")), []uint64{0, id, 0, 0, 0, 0, 0, 0}; !slices.Equal(actual, expected) {
-		t.Errorf("predecessors=%v, expected %v", actual, expected)
+}
+
+func TestOnlyASecondCancelLeavesTheQuotesOfMaskedRows(t *testing.T) {
+	for cancelCount, leavesQuotes := range map[int]bool{1: false, 2: true} {
+		f := newFixture(t)
+		part, unscannedPart := f.addMergedPart(), f.addMergedPart()
+		f.beginErasure()
+		f.updateErasure(ErasureCommand{Mask: &MaskCommand{
+			Input: part.ID, Output: f.reservePart(1, model.Hot), MaskedRows: 1, SealedValues: []SealedValue{{Kind: redact.KindMatch}},
+		}})
+		for range cancelCount {
+			f.updateErasure(ErasureCommand{Cancels: true})
+		}
+		first := *f.getErasure()
+		if first.IsRunning() == leavesQuotes || first.IsPending(unscannedPart) || first.BarrierEpoch < first.LastChangeEpoch {
+			t.Errorf("cancel_count=%d gives erasure=%+v", cancelCount, first)
+		}
+		if first = f.completeErasure(first); first.Phase != ErasureCanceled {
+			t.Errorf("cancel_count=%d ends with phase=%d", cancelCount, first.Phase)
+		}
+		second := Erasure{ID: first.ID + 1, Selector: first.Selector, AttributeHashes: []uint64{1}}
+		f.mustApply(Command{Erasure: &ErasureCommand{Begin: &second}})
+		second, _ = f.state.GetErasure(second.ID)
+		if second.LacksEarlierValues != leavesQuotes || f.state.HasUnfinishedMatches(&second.Selector) != leavesQuotes {
+			t.Errorf("after cancel_count=%d, erasure=%+v, expected leaves_quotes=%t", cancelCount, second, leavesQuotes)
+		}
+	}
+}
+
+func TestRepeatIsCompleteOnceTheKeptLabelIsErased(t *testing.T) {
+	for attribute, expectedID := range map[string]uint64{"user": 0, "other": 1} {
+		f, rows := newFixture(t), Selector{Tenant: testTenant, Times: model.AllTime}
+		f.completeErasure(Erasure{
+			ID: 1, RuleDigest: 1, Selector: rows, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1},
+			LabelMatches: redact.LabelMatches{Derived: []string{"user"}},
+		})
+		f.completeErasure(Erasure{ID: 2, RuleDigest: 2, Selector: rows, AttributeHashes: []uint64{redact.HashKey(attribute)}})
+		if id := f.completeErasure(Erasure{ID: 3, RuleDigest: 1, Selector: rows}).IncompletePredecessor; id != expectedID {
+			t.Errorf("after the erasure of attribute=%s, predecessor=%d, expected %d", attribute, id, expectedID)
+		}
+	}
+}
+
+func TestErasureWithOtherRulesLacksTheValuesThatAnEarlierOneHasOmitted(t *testing.T) {
+	f, rows := newFixture(t), Selector{Tenant: testTenant, Times: model.AllTime}
+	f.completeErasure(Erasure{
+		ID: 1, Selector: rows, AttributeHashes: []uint64{1}, ErasureCounts: ErasureCounts{MaskedRows: 1, HasOmittedValues: true},
+	})
+	f.mustApply(Command{Erasure: &ErasureCommand{Begin: &Erasure{ID: 2, Selector: rows, AttributeHashes: []uint64{1, 2}}}})
+	if second, _ := f.state.GetErasure(2); !second.LacksEarlierValues {
+		t.Errorf("erasure=%+v does not lack earlier values", second)
 	}
 }

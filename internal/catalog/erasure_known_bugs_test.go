@@ -37,30 +37,12 @@ func TestErasureWaitsForNoSnapshotOfAnotherTenant(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "other_tenant_delays_erasure", violation)
 }
 
-func TestCanceledErasureLeavesNoDoubtAfterACompleteOne(t *testing.T) {
-	f := newFixture(t)
-	part := f.addMergedPart()
-	f.beginErasure()
-	f.updateErasure(ErasureCommand{Mask: &MaskCommand{
-		Input: part.ID, Output: f.reservePart(1, model.Hot), SealedValues: []SealedValue{{Kind: redact.KindMatch}},
-	}})
-	f.updateErasure(ErasureCommand{Cancels: true})
-	repeat := Erasure{ID: testErasureID + 1, Selector: f.getErasure().Selector, SealedRules: []byte("sealed")}
-	f.mustApply(Command{Erasure: &ErasureCommand{Begin: &repeat}})
-	for repeat.IsRunning() {
-		f.mustApply(Command{Erasure: &ErasureCommand{ID: repeat.ID, Step: repeat.Step, EndsStep: true}})
-		repeat, _ = f.state.GetErasure(repeat.ID)
-	}
-	var violation error
-	if f.state.HasUnfinishedMatches(&repeat.Selector) {
-		violation = errors.New("later erasures of any rule lack the matches of the canceled one")
-	}
-	knownbugtest.ExpectFailure(t, "canceled_erasure_makes_others_incomplete", violation)
-}
-
 func TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies(t *testing.T) {
 	rows := Selector{Tenant: testTenant, Times: model.AllTime}
-	first := Erasure{ID: 1, Phase: ErasureComplete, RuleDigest: 1, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1, HasOmittedValues: true}}
+	first := Erasure{
+		ID: 1, Phase: ErasureComplete, RuleDigest: 1, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1},
+		LabelMatches: redact.LabelMatches{Derived: []string{"user"}},
+	}
 	var state contents
 	state.Erasures = []Erasure{first}
 	if state.findIncompletePredecessor(&Erasure{ID: 2, RuleDigest: 1, Selector: rows}) != first.ID {
@@ -71,44 +53,6 @@ func TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies(t *testing.T) {
 		violation = errors.New("a repeat that selects the same values with other rules is complete")
 	}
 	knownbugtest.ExpectFailure(t, "repeat_with_other_rules_is_complete", violation)
-}
-
-func TestRepeatIsCompleteOnceTheKeptLabelIsErased(t *testing.T) {
-	f, rows := newFixture(t), Selector{Tenant: testTenant, Times: model.AllTime}
-	completeErasure := func(erasure Erasure) Erasure {
-		for f.mustApply(Command{Erasure: &ErasureCommand{Begin: &erasure}}); erasure.IsRunning(); {
-			f.mustApply(Command{Erasure: &ErasureCommand{ID: erasure.ID, Step: erasure.Step, EndsStep: true}})
-			erasure, _ = f.state.GetErasure(erasure.ID)
-		}
-		return erasure
-	}
-	completeErasure(Erasure{
-		ID: 1, RuleDigest: 1, Selector: rows, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1},
-		LabelMatches: redact.LabelMatches{Derived: []string{"user"}},
-	})
-	completeErasure(Erasure{ID: 2, RuleDigest: 2, Selector: rows, AttributeHashes: []uint64{redact.HashKey("user")}})
-	var violation error
-	if completeErasure(Erasure{ID: 3, RuleDigest: 1, Selector: rows}).IncompletePredecessor != 0 {
-		violation = errors.New("the repeat is incomplete, although the label is erased")
-	}
-	knownbugtest.ExpectFailure(t, "repeat_stays_incomplete_after_cleanup", violation)
-}
-
-func TestErasureOfAnAttributeLacksTheMatchesOfACanceledOne(t *testing.T) {
-	f := newFixture(t)
-	part := f.addMergedPart()
-	f.beginErasure()
-	f.updateErasure(ErasureCommand{Mask: &MaskCommand{
-		Input: part.ID, Output: f.reservePart(1, model.Hot), SealedValues: []SealedValue{{Kind: redact.KindMatch}},
-	}})
-	f.updateErasure(ErasureCommand{Cancels: true})
-	second := Erasure{ID: testErasureID + 1, Selector: f.getErasure().Selector, AttributeHashes: []uint64{1}}
-	f.mustApply(Command{Erasure: &ErasureCommand{Begin: &second}})
-	var violation error
-	if second, _ = f.state.GetErasure(second.ID); !second.LacksEarlierValues {
-		violation = errors.New("the erasure does not know that values of its attribute can be masked")
-	}
-	knownbugtest.ExpectFailure(t, "canceled_match_hides_attribute", violation)
 }
 
 func TestRepeatNamesAnIncompleteErasureFromBeforeFinalization(t *testing.T) {

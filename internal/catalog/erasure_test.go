@@ -203,6 +203,7 @@ func TestErasureWaitsForOlderPinsOrRevokesThem(t *testing.T) {
 	if f.state.DescribeOlderReads(testTenant, f.getErasure().BarrierEpoch).Exist || f.state.GetPart(part.ID) != nil {
 		t.Error("the unmasked part is still readable")
 	}
+	f.updateErasure(ErasureCommand{Cancels: true})
 	if f.updateErasure(ErasureCommand{Cancels: true}); f.getErasure().SealedRules != nil {
 		t.Error("an erasure that has ended keeps its rules")
 	}

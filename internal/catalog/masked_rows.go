@@ -134,13 +134,13 @@ func (s *State) HasUnfinishedMatches(selector *Selector) bool {
 }
 
 // awaits reports whether other has collected values that e could have collected from the same rows, and has yet to mask
-// their copies. e waits for that in DeletingCopies, which other has not reached, so the waits form no cycle.
+// their copies. Only the log from before model.Version070 needs it, when the erasures of a tenant were concurrent.
 func (e *Erasure) awaits(other *Erasure) bool {
 	// RowsMaskedAt is zero before model.Version060.
 	if e.ID == other.ID || other.Phase >= DeletingCopies || e.RowsMaskedAt == 0 || other.StartedAt > e.RowsMaskedAt {
 		return false
 	}
-	return e.LacksValuesOf(other) || e.canLackMatchesOf(other)
+	return e.lacksValuesOf(other) || e.canLackMatchesOf(other)
 }
 
 // canLackMatchesOf reports whether other has masked text in the rows of e that e can match, and not yet its copies.
@@ -149,26 +149,37 @@ func (e *Erasure) canLackMatchesOf(other *Erasure) bool {
 		e.Selector.sharesRowsWith(&other.Selector)
 }
 
-// FindScanningPredecessor returns the ID of an earlier erasure with the rules of erasure that still masks rows, and
-// selects all of its own, or zero. Each has its own key, so their concurrent scans would divide a series between two masks.
-func (s *State) FindScanningPredecessor(erasure *Erasure) uint64 {
+// FindPredecessor returns the first earlier erasure of the tenant of erasure that has not reached phase, or nil.
+func (s *State) FindPredecessor(erasure *Erasure, phase ErasurePhase) *Erasure {
 	erasures := s.ListErasures()
 	for index := 0; index < len(erasures) && erasures[index].ID != erasure.ID; index++ {
-		if other := &erasures[index]; other.Phase == ErasingRows && other.RuleDigest != 0 && other.RuleDigest == erasure.RuleDigest &&
-			other.Selector.hasRowsOf(&erasure.Selector) {
-			return other.ID
+		if other := &erasures[index]; other.Phase < phase && other.Selector.Tenant == erasure.Selector.Tenant {
+			return other
 		}
 	}
-	return 0
+	return nil
 }
 
-// ListAwaitedErasures returns those that can have to mask their derived data before erasure ends DeletingCopies.
-func (s *State) ListAwaitedErasures(erasure *Erasure) []Erasure {
-	return slices.DeleteFunc(slices.Clone(s.ListErasures()), func(other Erasure) bool { return !erasure.awaits(&other) })
+// hidesValues reports whether ended has masked values that erasure would collect, and has ended before their quotes.
+// A match can be the value of an attribute.
+func (c *contents) hidesValues(ended, erasure *Erasure) bool {
+	return erasure.sharesAttributeWith(*ended) || c.ClusterVersion >= model.Version070 && ended.HasUnfinishedMatches &&
+		len(erasure.AttributeHashes) > 0 && erasure.Selector.sharesRowsWith(&ended.Selector)
 }
 
-// LacksValuesOf reports whether other has masked values of an attribute or a context of e, and not yet their quotes.
-func (e *Erasure) LacksValuesOf(other *Erasure) bool {
+// forgetErasedLabels removes the attributes of an erasure without a limit from the labels that earlier ones have kept.
+// completed is its last running state. It changes c.Erasures in place.
+func (c *contents) forgetErasedLabels(completed *Erasure) {
+	isErased := func(name string) bool { return slices.Contains(completed.AttributeHashes, redact.HashKey(name)) }
+	for index := 0; !completed.Selector.IsLimited() && c.Erasures[index].ID != completed.ID; index++ {
+		if earlier := &c.Erasures[index]; !earlier.IsRunning() && earlier.Selector.Tenant == completed.Selector.Tenant {
+			earlier.LabelMatches.Derived = slices.DeleteFunc(slices.Clone(earlier.LabelMatches.Derived), isErased)
+		}
+	}
+}
+
+// lacksValuesOf reports whether other has masked values of an attribute or a context of e, and not yet their quotes.
+func (e *Erasure) lacksValuesOf(other *Erasure) bool {
 	return other.listUnfinishedAttributes() != nil && e.sharesAttributeWith(*other)
 }
 
@@ -211,7 +222,7 @@ func (c *contents) propagateCancel(canceled *Erasure) {
 		if !erasure.IsRunning() {
 			continue
 		}
-		if erasure.sharesAttributeWith(*canceled) && (erasure.Phase < DeletingCopies || c.hasDerivedRows(erasure)) {
+		if c.hidesValues(canceled, erasure) && (erasure.Phase < DeletingCopies || c.hasDerivedRows(erasure)) {
 			erasure.LacksEarlierValues = true
 		}
 		if erasure.canLackMatchesOf(canceled) && !erasure.HasOmittedMatches && erasure.Selector.IsLimited() {
@@ -225,17 +236,6 @@ func (s *Selector) sharesRowsWith(other *Selector) bool {
 	return s.Tenant == other.Tenant && s.Times.Overlaps(other.Times) &&
 		(len(s.Signals) == 0 || slices.ContainsFunc(s.Signals, other.HasSignal)) &&
 		(len(s.Services) == 0 || slices.ContainsFunc(s.Services, other.HasService))
-}
-
-// hasRowsOf reports whether s selects every row of other.
-func (s *Selector) hasRowsOf(other *Selector) bool {
-	return s.Tenant == other.Tenant && s.Times.Union(other.Times) == s.Times &&
-		containsSelection(s.Signals, other.Signals) && containsSelection(s.Services, other.Services)
-}
-
-// containsSelection takes an empty list for all values.
-func containsSelection[Value comparable](outer, inner []Value) bool {
-	return len(outer) == 0 || len(inner) > 0 && !slices.ContainsFunc(inner, func(value Value) bool { return !slices.Contains(outer, value) })
 }
 
 // hasDerivedRows reports whether anything is stored that could quote a value of erasure.

@@ -24,6 +24,9 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.PublishAnalysis != nil || c.Recover.discardsLog() || c.Flush.needsVersion070() {
 		return model.Version070
 	}
+	if c.Erasure != nil && c.Erasure.Progress != nil && len(c.Erasure.Progress.LabelMatches.Rules) > 0 {
+		return model.Version070
+	}
 	if c.LateBatches != nil || c.Recover != nil && c.Recover.LaterRules != nil || c.Erasure.needsVersion060() ||
 		c.Seal != nil && slices.ContainsFunc(c.Seal.Shards, func(report ShardReport) bool { return report.Term != 0 }) {
 		return model.Version060

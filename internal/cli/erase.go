@@ -149,7 +149,8 @@ func newErasureCommand(flags *connectionFlags) *cobra.Command {
 	command := newGroupCommand("erasure", `Follow or stop what "admin erase" has started`)
 	command.AddCommand(newErasureListCommand(flags), newErasureStatusCommand(flags),
 		newErasureUpdateCommand(flags, "revoke-snapshots", "End the snapshots that an erasure waits for", (*client.Client).RevokeErasureSnapshots),
-		newErasureUpdateCommand(flags, "cancel", "Stop an erasure; the rows that it has masked stay so", (*client.Client).CancelErasure))
+		newErasureUpdateCommand(flags, "cancel", "End an erasure's scan, or if repeated its later phases; masked rows stay so",
+			(*client.Client).CancelErasure))
 	return command
 }
 
@@ -235,6 +236,9 @@ func describeErasure(erasure client.Erasure) string {
 		erasure.State, erasure.MaskedRows, erasure.MaskedDerivedRows, erasure.MaskedParts, formatBytes(erasure.ScannedBytes))
 	if erasure.PendingBytes > 0 {
 		line += ", with " + formatBytes(erasure.PendingBytes) + " to go"
+	}
+	if erasure.Canceled && erasure.IsRunning() {
+		line += ". It is canceled, and only finishes the rows that it has masked; cancel it again to end that"
 	}
 	if erasure.WaitsFor != "" {
 		line += ". It waits for " + erasure.WaitsFor

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
-	"github.com/prometheus/prometheus/promql/parser"
 	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
 	"google.golang.org/protobuf/proto"
 
@@ -78,24 +76,6 @@ func TestIndentedBodyOfAnAuditRecordIsMaskedWhole(t *testing.T) {
 	for row, expected := range []string{strings.Replace(text, "asha", redact.Mask, 1), text} {
 		if body, _ := rows.FindValue(block.ColumnBody, row); err != nil || body.String() != expected {
 			t.Errorf("row=%d has body=%q and error=%v, expected %q", row, body, err, expected)
-		}
-	}
-}
-
-func TestOnlyTemplatesOfTheTenantsAlertsAreListed(t *testing.T) {
-	content := zstd.EncodeTo(nil, []byte(`groups: [{name: g, rules: [
-  {alert: A, expr: up, labels: {severity: info, customer: "{{ $labels.user }}"},
-    annotations: {summary: "{{ $value }}"}}]}]`))
-	files := []catalog.RuleFile{{Tenant: "tenant", Name: "a", Content: content}}
-	for tenant, expected := range map[string]string{"tenant": "customer", "other": ""} {
-		var names []string
-		for _, rule := range ListRuleLabels(files, tenant, parser.NewParser(parser.Options{})) {
-			for _, derivation := range rule.Derivations {
-				names = append(names, derivation.Label)
-			}
-		}
-		if strings.Join(names, ",") != expected {
-			t.Errorf("tenant=%s has names=%v, expected %q", tenant, names, expected)
 		}
 	}
 }

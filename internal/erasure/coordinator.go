@@ -104,8 +104,9 @@ func (s *step) runRemainingNodeSteps(ctx context.Context, timeout time.Duration)
 // commitFence moves every unmasked row into a part. The first fence needs no node that is down, so that the stored rows
 // are masked during an outage too.
 func (s *step) commitFence(ctx context.Context) error {
-	if id := s.state.FindScanningPredecessor(&s.erasure); id != 0 && s.erasure.Phase == catalog.ErasingRows {
-		return fmt.Errorf("erasure id=%016x, which has the same rules, and still masks rows; see its status", id)
+	// An erasure cannot collect the values that another has masked, so that one must have masked their quotes.
+	if err := s.checkPredecessor(ctx, catalog.DeletingCopies); err != nil {
+		return err
 	}
 	isFirstFence, timeout := s.erasure.Phase == catalog.ErasingRows && !s.erasure.Scan.LacksNodes, nodeStepTimeout
 	if isFirstFence {
@@ -137,6 +138,22 @@ func (s *step) commitFence(ctx context.Context) error {
 	return s.commit(ctx, catalog.ErasureCommand{Fence: &catalog.ErasureFence{LacksNodes: nodeError != nil}})
 }
 
+// checkPredecessor fails until the earlier erasures of the tenant have reached phase. If s revokes snapshots, so do
+// they, because those that delay them can have the values of s too.
+func (s *step) checkPredecessor(ctx context.Context, phase catalog.ErasurePhase) error {
+	predecessor := s.state.FindPredecessor(&s.erasure, phase)
+	if predecessor == nil {
+		return nil
+	}
+	if s.erasure.RevokesSnapshots && !predecessor.RevokesSnapshots {
+		command := catalog.ErasureCommand{ID: predecessor.ID, RevokesSnapshots: true}
+		if err := s.options.Catalog.UpdateErasure(ctx, command); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the earlier erasure id=%016x of its tenant; see its status", predecessor.ID)
+}
+
 func (s *step) checkSnapshots() error {
 	switch reads := s.state.DescribeOlderReads(s.erasure.Selector.Tenant, s.erasure.BarrierEpoch); {
 	case reads.PinCount > 0:
@@ -151,9 +168,6 @@ func (s *step) checkSnapshots() error {
 
 // checkDeletion follows each copy from its part, or from its reservation, through the garbage list.
 func (s *step) checkDeletion(ctx context.Context) error {
-	if err := s.checkOtherErasures(ctx); err != nil {
-		return err
-	}
 	if s.erasure.PartsDeletedAt == 0 {
 		if err := s.checkReplacedParts(); err != nil {
 			return err
@@ -164,6 +178,9 @@ func (s *step) checkDeletion(ctx context.Context) error {
 		return s.checkWrites(ctx)
 	}
 	if err := s.checkGarbage(); err != nil {
+		return err
+	}
+	if err := s.checkPredecessor(ctx, catalog.ErasureComplete); err != nil { // It keeps the values that it has collected.
 		return err
 	}
 	if err := s.reportRuleFiles(ctx); err != nil {

@@ -5,14 +5,19 @@
 // Invariants:
 //   - No epoch changes: a masked part replaces its input from the next epoch on.
 //   - The rules are stored only encrypted, and each node deletes their key once the erasure has ended.
+//   - The erasures of one tenant mask its rows and derived data one at a time, and end in the order of their starts.
 //   - A phase ends only on evidence from the catalog or from every member, so a new coordinator repeats the checks.
 package erasure
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -63,8 +68,8 @@ type Options struct {
 	// EraseDerived removes the values from what this node has derived from rows. Every node calls it in
 	// catalog.ErasingDerived and in catalog.DeletingCopies.
 	EraseDerived func(context.Context, catalog.Erasure, *redact.Masker) error
-	// ListRuleLabels returns the argument of redact.Masker.WithRuleLabels.
-	ListRuleLabels func(tenant string) []redact.RuleLabels
+	// ListCopyingRules returns the names of the rules whose results can have a changed copy of the selected rows.
+	ListCopyingRules func(*catalog.Selector) []string
 	// MaskInternalRows is redact.Masker.MaskBlock for a tenant that passes catalog.Erasure.IsDerivedTenant.
 	MaskInternalRows func(*catalog.Erasure, *redact.Masker, *block.Block) (_ *block.Block, changedRowCount int, _ error)
 	// PurgeNode deletes what the catalog does not list on this node, the entries of each shard's log up to cuts, and
@@ -146,8 +151,6 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 	}
 	erasure.RuleDigest = computeRuleDigest(request.Rules)
 	erasure.HasMatchRules = slices.ContainsFunc(request.Rules, func(rule redact.Rule) bool { return rule.Attribute == "" })
-	erasure.LacksLabelScan = slices.ContainsFunc(s.options.ListRuleLabels(selector.Tenant),
-		func(rule redact.RuleLabels) bool { return len(rule.Derivations) > 0 })
 	for index, rule := range request.Rules {
 		switch {
 		case rule.Value != "":
@@ -162,6 +165,18 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 		erasure.AttributeHashes = append(erasure.AttributeHashes, contextPatternHash)
 	}
 	return erasure, record, s.checkDividedSeries(ctx, erasure, record.Key)
+}
+
+// computeRuleDigest returns catalog.Erasure.RuleDigest. The order and the names of rules do not change it.
+func computeRuleDigest(rules []redact.Rule) uint16 {
+	texts := make([]string, len(rules))
+	for index, rule := range rules {
+		texts[index] = fmt.Sprintf("%q %t %q %d",
+			rule.Pattern, rule.Luhn, strings.ToLower(rule.Value), redact.HashKey(rule.Attribute))
+	}
+	slices.Sort(texts)
+	digest := sha256.Sum256([]byte(strings.Join(slices.Compact(texts), "\n")))
+	return max(binary.BigEndian.Uint16(digest[:]), 1)
 }
 
 // Start begins an erasure, and returns its ID. The nodes that are up then mask the batches that they receive.

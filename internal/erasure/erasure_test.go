@@ -180,10 +180,7 @@ func TestStartingNodeRefusesAScan(t *testing.T) {
 	if err != nil || keys.add(record) != nil {
 		t.Fatalf("the key is not stored: error=%v", err)
 	}
-	service := &Service{state: catalog.NewState(), keys: keys, options: Options{
-		Catalog:        unregisteredCatalog{},
-		ListRuleLabels: func(string) []redact.RuleLabels { panic("the node has no parser of rules yet") },
-	}}
+	service := &Service{state: catalog.NewState(), keys: keys, options: Options{Catalog: unregisteredCatalog{}}}
 	erasure := catalog.Erasure{ID: record.ID, SealedRules: sealRules([]redact.Rule{{Luhn: true}}, record.Key)}
 	if _, err := service.runScanTask(t.Context(), scanTask{Erasure: erasure}); !model.HasCode(err, model.CodeUnavailable) {
 		t.Errorf("error=%v, expected code=%s", err, model.CodeUnavailable)

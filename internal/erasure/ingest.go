@@ -29,9 +29,21 @@ func (t *batchTracker) drain() {
 	t.current.Swap(new(sync.RWMutex)).Lock()
 }
 
-// AcquireMaskers returns the maskers of the running erasures of tenant. The leader of a shard calls it before it decodes a
-// batch, and calls release once it has proposed that or given up.
-func (s *Service) AcquireMaskers(ctx context.Context, tenant string) (maskers []*redact.Masker, release func(), _ error) {
+// AcquireMaskers returns the maskers of the running erasures of tenant, for derived data. The writer calls release once
+// it has proposed its batch or given up.
+func (s *Service) AcquireMaskers(ctx context.Context, tenant string) (_ []*redact.Masker, release func(), _ error) {
+	return s.acquireMaskers(ctx, tenant, true)
+}
+
+// AcquireRowMaskers is AcquireMaskers for the rows of the tenant, which a canceled erasure no longer masks. The leader
+// of a shard calls it before it decodes a batch.
+func (s *Service) AcquireRowMaskers(ctx context.Context, tenant string) (_ []*redact.Masker, release func(), _ error) {
+	return s.acquireMaskers(ctx, tenant, false)
+}
+
+func (s *Service) acquireMaskers(
+	ctx context.Context, tenant string, includesCanceled bool,
+) (maskers []*redact.Masker, release func(), _ error) {
 	if s.keys.startupTenants[tenant] { // The local catalog can lack the erasure.
 		if err := s.options.Catalog.CheckRegistration(); err != nil {
 			return nil, nil, err
@@ -40,7 +52,8 @@ func (s *Service) AcquireMaskers(ctx context.Context, tenant string) (maskers []
 	release = s.batches.begin()
 	erasures := s.state.ListErasures()
 	for index := range erasures {
-		if erasure := &erasures[index]; erasure.IsRunning() && erasure.Selector.Tenant == tenant {
+		if erasure := &erasures[index]; erasure.IsRunning() && erasure.Selector.Tenant == tenant &&
+			(includesCanceled || !erasure.IsCanceled) {
 			masker, err := s.getMasker(ctx, erasure)
 			if err != nil {
 				release()

@@ -209,7 +209,6 @@ func (s *Service) getMasker(ctx context.Context, erasure *catalog.Erasure) (*red
 		defer cancel()
 		masker, err := s.loadMasker(ctx, erasure)
 		if err == nil {
-			masker = masker.WithRuleLabels(s.options.ListRuleLabels(erasure.Selector.Tenant))
 			s.keys.maskers.Store(erasure.ID, loadedMasker{masker, revision})
 		}
 		return masker, err

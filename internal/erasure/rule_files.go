@@ -3,13 +3,19 @@ package erasure
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/catalog"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/redact"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // reportRuleFiles records a match in the tenant's rule files. They are not masked, because that would change what alerts.
 func (s *step) reportRuleFiles(ctx context.Context) error {
+	if err := s.reportCopyingRules(ctx); err != nil {
+		return err
+	}
 	for _, file := range s.state.ListRuleFiles() {
 		if s.erasure.HasRuleFileMatches || file.Tenant != s.erasure.Selector.Tenant {
 			continue
@@ -27,4 +33,27 @@ func (s *step) reportRuleFiles(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reportCopyingRules records the result of Options.ListCopyingRules.
+func (s *step) reportCopyingRules(ctx context.Context) error {
+	names := s.options.ListCopyingRules(&s.erasure.Selector)
+	if len(names) == 0 {
+		return nil
+	}
+	masker, err := s.getMasker(ctx, &s.erasure)
+	if err != nil {
+		return err
+	}
+	for index, name := range names {
+		names[index] = masker.MaskNote(name)
+	}
+	known, found := s.erasure.LabelMatches, redact.LabelMatches{Rules: names}
+	if s.state.GetClusterVersion() < model.Version070 { // Release 0.6.0 would ignore Rules.
+		found = redact.LabelMatches{Derived: []string{"(any that a rule derives)"}}
+	}
+	if all := known.Union(found); slices.Equal(all.Rules, known.Rules) && slices.Equal(all.Derived, known.Derived) {
+		return nil
+	}
+	return s.commit(ctx, catalog.ErasureCommand{Progress: &catalog.ErasureProgress{LabelMatches: found}})
 }

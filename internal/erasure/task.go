@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -94,7 +95,7 @@ func (s *Service) runScanTask(ctx context.Context, task scanTask) (_ scanResult,
 	scan := &partScan{Service: s, scanTask: task}
 	if task.Key != nil {
 		scan.masker, err = openMasker(&task.Erasure, task.Key)
-	} else if err = s.options.Catalog.CheckRegistration(); err == nil { // Until then, ListRuleLabels has no parser or rule file.
+	} else if err = s.options.Catalog.CheckRegistration(); err == nil { // Until then, the catalog can lack the tenant's rules.
 		scan.masker, err = s.getMasker(ctx, &task.Erasure)
 	}
 	if err == nil && task.Erasure.Phase == catalog.ErasingRows && task.Erasure.MasksResults {
@@ -158,7 +159,7 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 		rows, counts.Changed, err = s.options.MaskInternalRows(&s.Erasure, s.masker.WithCollector(&s.values), rows)
 		s.result.HasUnattributedMatches = s.Erasure.HasOmittedMatches && s.values.HasKeptMatches
 	} else {
-		rows, counts, err = s.maskSentRows(ctx, rows)
+		rows, counts = s.maskSentRows(rows)
 	}
 	s.result.HasLongerAddresses = s.values.HasLongerAddresses
 	s.result.IdentityRows += int64(counts.KeptIdentity)
@@ -175,19 +176,17 @@ func (s *partScan) maskBlock(ctx context.Context, blockIndex int) (maskedRows *b
 	return maskedRows, err
 }
 
-// maskSentRows masks the rows of the tenant itself, and finds the labels that rules have copied from them.
-func (s *partScan) maskSentRows(ctx context.Context, rows *block.Block) (_ *block.Block, _ redact.RowCounts, err error) {
-	masker := s.masker.WithCollector(&s.values)
-	maskedRows, counts := masker.MaskBlock(rows)
+// maskSentRows masks the rows of the tenant itself, and finds the labels that rules can have copied from them.
+func (s *partScan) maskSentRows(rows *block.Block) (*block.Block, redact.RowCounts) {
+	maskedRows, counts := s.masker.WithCollector(&s.values).MaskBlock(rows)
 	if selector := &s.Erasure.Selector; s.Erasure.MasksResults {
-		s.result.LabelMatches = s.result.LabelMatches.Union(s.masker.FindLabelMatches(maskedRows, redact.CollectionGaps{
-			HasOmittedMatches: s.Erasure.HasOmittedMatches,
-			ExpiredLogsEnd:    selector.GetExpiredLogsEnd(s.state.GetExpiredTimes(selector.Tenant)),
-		}))
-	} else if s.Rewrites {
-		err = masker.CollectCopies(ctx, rows, maskedRows, counts)
+		uncollectedEnd := selector.GetExpiredLogsEnd(s.state.GetExpiredTimes(selector.Tenant))
+		if s.Erasure.HasOmittedMatches {
+			uncollectedEnd = math.MaxInt64
+		}
+		s.result.LabelMatches = s.result.LabelMatches.Union(s.masker.FindCopiedLabels(maskedRows, uncollectedEnd))
 	}
-	return maskedRows, counts, err
+	return maskedRows, counts
 }
 
 func (s *partScan) commitFile(ctx context.Context, file part.File) (err error) {

@@ -161,6 +161,7 @@ func (e *Engine) getEncodedResult(
 func (e *Engine) ClearCaches() {
 	e.samples.Clear()
 	e.results.Clear()
+	e.selections.Clear()
 	e.rowCounts.Clear()
 	e.rateChanges.Clear()
 	e.findings.Clear()

@@ -57,19 +57,6 @@ func Append(buffer, body []byte) []byte {
 	return buffer
 }
 
-// IsFull reports whether template has no room for another word of its message or its error, so that the body can have
-// had more.
-func IsFull(template string) bool {
-	text := bytes.ReplaceAll([]byte(template), []byte(Placeholder), []byte("0"))
-	for wordLimit, exists := messageWordLimit, true; exists; wordLimit = errorWordLimit {
-		if bytes.Equal(appendMasked(nil, text, wordLimit, false), appendMasked(nil, append(text, " word"...), wordLimit, false)) {
-			return true
-		}
-		_, text, exists = bytes.Cut(text, []byte(": "))
-	}
-	return false
-}
-
 func cutLine(text []byte) []byte {
 	line, _, _ := bytes.Cut(text, []byte("\n"))
 	return line

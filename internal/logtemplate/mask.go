@@ -37,16 +37,6 @@ var byteClasses = func() (classes [256]uint8) {
 	return classes
 }()
 
-// IsSeparator reports whether character is in no word of a template.
-func IsSeparator(character rune) bool {
-	return character < utf8.RuneSelf && byteClasses[character] == 0
-}
-
-// IsVariableCharacter reports whether a template has a Placeholder for each word with character.
-func IsVariableCharacter(character rune) bool {
-	return character < utf8.RuneSelf && byteClasses[character]&classVariable != 0
-}
-
 const (
 	// maxMaskedBytes bounds the result of appendMasked, apart from one placeholder.
 	maxMaskedBytes = 320

@@ -26,8 +26,8 @@ func (n *node) createErasures() (err error) {
 		Shards: n.shards, Store: n.store,
 		PurgeNode: n.purgeDirectory, PurgeBucket: n.purgeBucket, Logger: n.options.Logger,
 		EraseDerived: n.eraseDerivedData, MaskInternalRows: derived.MaskRows,
-		ListRuleLabels: func(tenant string) []redact.RuleLabels {
-			return derived.ListRuleLabels(n.control.State().ListRuleFiles(), tenant, n.promQL.GetParser())
+		ListCopyingRules: func(selector *catalog.Selector) []string {
+			return derived.ListCopyingRules(n.control.State().ListRuleFiles(), selector, n.promQL.GetParser())
 		},
 	})
 	return err
@@ -45,7 +45,8 @@ func (n *node) eraseDerivedData(ctx context.Context, running catalog.Erasure, ma
 	if running.Phase == catalog.DeletingCopies { // The records of the groups are masked by now.
 		err = n.ruler.ReloadMaskedGroups(running.Selector.Tenant, masker)
 	}
-	if running.HasRuleFileMatches { // Each evaluation copies the value from the file again, so a wait would not end.
+	// Each evaluation copies the value from the file or from an unmasked row again, so a wait would not end.
+	if running.HasRuleFileMatches || running.IsCanceled {
 		err = nil
 	}
 	return cmp.Or(n.rollups.PurgeErasure(running), n.lookups.CheckErasure(ctx, &running), n.analyses.PurgeErasure(running),

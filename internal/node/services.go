@@ -120,7 +120,7 @@ func (n *node) createServices() error {
 		ConfirmRedaction:  n.control.ConfirmRedaction,
 		Directory:         n.directory.getPath(limitsDirectoryName),
 		ReportRefusal:     n.control.ReportRefusal, ReportAcceptance: n.control.ReportAcceptance,
-		GetSustainedRowRate: n.mover.GetSustainedRowRate, AcquireErasureMaskers: n.erasures.AcquireMaskers,
+		GetSustainedRowRate: n.mover.GetSustainedRowRate, AcquireErasureMaskers: n.erasures.AcquireRowMaskers,
 	})
 	n.epochMonitor.GetNewestEpoch = n.control.State().GetNewestEpoch
 	rpc.Register(n.transport, failuresMethod, n.getFailures)

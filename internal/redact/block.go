@@ -51,8 +51,6 @@ type RowCounts struct {
 	// KeptIdentity counts the rows whose service, host, source or instance the rules select. MaskBlock masks the
 	// resource, but keeps those names, by which parts are sorted and coverage knows the sender.
 	KeptIdentity int
-
-	isRowChanged []bool // Nil without a change.
 }
 
 func (c *RowCounts) addChangedRow(service []byte, timeNanos int64) {
@@ -94,7 +92,6 @@ func (m *Masker) MaskBlock(source *block.Block) (_ *block.Block, counts RowCount
 	if counts.Changed == 0 {
 		return source, counts
 	}
-	counts.isRowChanged = b.isRowChanged
 	return block.Concatenate(b.buildBlock()), counts
 }
 
@@ -358,13 +355,10 @@ func (m *Masker) maskSeries(data []byte) ([]byte, bool) {
 		isChanged = isChanged || isPartChanged
 	}
 	maskedAttributes, isPartChanged := m.maskMessage(resourceSchema, encodedAttributes, position{}) // The same field.
-	if isChanged = isChanged || isPartChanged; !isChanged && !m.masksDerivedLabels() {
+	if isChanged = isChanged || isPartChanged; !isChanged {
 		return data, false
 	}
 	attributes := block.ParseAttributes(maskedAttributes, block.SeriesAttributeField)
-	if !m.maskTemplatedAttributes(data, attributes) && !isChanged {
-		return data, false
-	}
 	slices.SortStableFunc(attributes, func(a, b block.Attribute) int { return strings.Compare(a.Key, b.Key) })
 	result := wire.AppendBytes(descriptor.AppendEncoded(nil), bounds)
 	for _, attribute := range attributes {

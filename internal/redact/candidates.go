@@ -23,7 +23,7 @@ const windowBytes, windowStride = 64, 64 - (minCardDigitCount - 1)
 
 // indexCandidates returns nil if payload has to be parsed whole.
 func (m *Masker) indexCandidates(format otlp.Format, payload []byte) *candidateIndex {
-	if m.lacksTerms || m.masksDerivedLabels() || format != otlp.FormatOTLP &&
+	if m.lacksTerms || format != otlp.FormatOTLP &&
 		(m.isSelectedLabel([]byte(jobLabel)) || m.isSelectedLabel([]byte(instanceLabel))) {
 		return nil
 	}

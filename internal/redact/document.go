@@ -90,16 +90,13 @@ func (m *Masker) visitChildren(
 	})
 }
 
-// WithValuesOf returns a Masker that also masks, without their keys, the selected values that document has with them,
-// and those that its log templates have cut. It keeps the truncated quotes of its texts that have no match.
+// WithValuesOf returns a Masker that also masks, without their keys, the selected values that document has with them.
+// It keeps the truncated quotes of its texts that have no match.
 func (m *Masker) WithValuesOf(document []byte) *Masker {
 	if m == nil {
 		return nil
 	}
 	result := *m
-	if !m.isErasure && len(m.patterns) > 0 {
-		result.cutTemplates = slices.Concat(m.cutTemplates, m.findCutTemplates(gjson.ParseBytes(document)))
-	}
 	if m.HasAttributeRule() {
 		result.documentValues = newValueSet(m.appendSelectedValues(slices.Clone(m.documentValues),
 			gjson.ParseBytes(document), jsonContext{}))

@@ -1,13 +1,10 @@
 package redact_test
 
 import (
-	"encoding/json"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/logtemplate"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/otlp"
 	"github.com/epochstore/epochstore/internal/redact"
@@ -142,38 +139,6 @@ func TestShortKeySelectsNoOtherFieldOfADocument(t *testing.T) {
 		`{"field":"name","value":"POST"}`)
 }
 
-func TestRuleMasksTheWordsOfAValueThatATemplateHasCut(t *testing.T) {
-	const sentence = "the card of the customer with the following full name "
-	masker := compileRules(t, redact.Rule{Pattern: `[A-Z]\w+ [A-Z]\w+ [A-Z]\w+`}, redact.Rule{Pattern: `\w+@example\.com`},
-		redact.Rule{Pattern: `.*password.*`}, redact.Rule{Pattern: `[^,]+@[^,]+`})
-	for body, value := range map[string]string{
-		sentence + "Asha Devi Rao":                                               "Asha Devi",
-		`{"msg":"` + sentence + `Asha Devi Rao","err":"declined"}`:               "Asha Devi",
-		"the card 4 of the customer 5 with the full name of Asha Devi Rao":       "Asha",
-		`{"msg":"declined","err":"no card of the customer named Asha Devi Rao"}`: "Asha Devi",
-		sentence + "Asha Devi is unknown":                                        "",
-		"declined for Asha Devi":                                                 "",
-		sentence + "is unknown to us":                                            "",
-	} {
-		template := string(logtemplate.Append(nil, []byte(body)))
-		document, _ := json.Marshal(map[string]any{
-			"example":  body,
-			"summary":  "Logs " + strconv.Quote(template) + " rose.",
-			"evidence": []any{map[string]any{"field": "template", "op": "=", "value": template}},
-		})
-		expected := string(document)
-		if value != "" {
-			expected = strings.NewReplacer("Asha Devi Rao", redact.Mask, value, redact.Mask).Replace(expected)
-		}
-		if actual, _ := masker.MaskJSON(document); string(actual) != expected {
-			t.Errorf("got %s, expected %s", actual, expected)
-		}
-		if actual, _ := masker.WithCollectedValues(nil).MaskJSON(document); !strings.Contains(string(actual), value) {
-			t.Errorf("an erasure that has not collected the template has returned %s", actual)
-		}
-	}
-}
-
 func TestNameOfASenderIsSearchedForTheCollectedValues(t *testing.T) {
 	hasValue := compileRules(t, cardRule, redact.Rule{Attribute: "account"}, redact.Rule{Value: "ravi@example.com"}).
 		WithQuotedValues([]string{"acct77", "500"}).NewNameMatcher()
@@ -211,60 +176,6 @@ func TestTruncatedQuoteIsKeptIfItsSourceHasNoMatch(t *testing.T) {
 						t.Errorf("document=%s, expected is_masked=%t", actual, testCase.isMasked)
 					}
 				}
-			}
-		})
-	}
-}
-
-func TestRuleMasksACutValueWhoseTemplateHasOtherSeparatorsOrAPlaceholder(t *testing.T) {
-	const sentence = "could not charge the saved card of the customer named "
-	masker := compileRules(t, redact.Rule{Pattern: `[A-Z]\pL+,?\s+[A-Z]\pL+,?\s+Rao`}, redact.Rule{Pattern: `\d+ [A-Z][\w ]+ Road`},
-		redact.Rule{Pattern: `\w+@example\.com|order \d+`})
-	for body, value := range map[string]string{
-		sentence + "Asha Devi, Rao":                                         "Asha Devi",
-		sentence + "Asha\tDevi\tRao":                                        "Asha\tDevi",
-		"could not ship the order to the address 12 Gandhi Nagar Main Road": "Gandhi Nagar Main",
-		sentence + "order 12 today":                                         "",
-		sentence + "by support as support@example.com":                      "",
-	} {
-		template := string(logtemplate.Append(nil, []byte(body)))
-		document, _ := json.Marshal(map[string]string{"example": body, "template": template})
-		maskedDocument, _ := masker.MaskJSON(document)
-		expected := template
-		if value != "" {
-			expected = strings.TrimSuffix(template, value) + redact.Mask
-		}
-		var actual struct{ Template string }
-		if err := json.Unmarshal(maskedDocument, &actual); err != nil || actual.Template != expected {
-			t.Errorf("template=%q and error=%v, expected %q", actual.Template, err, expected)
-		}
-	}
-}
-
-func TestRuleKeepsATemplateWhoseQuotedLinesHaveNoMatch(t *testing.T) {
-	const line, otherLine = "could not refresh the session because the server has refused the token", "login failed token=zq7"
-	const structuredLine = `{"msg":"` + line + `","err":"expired"}`
-	for name, testCase := range map[string]struct {
-		lines    []string // The first has the template.
-		isMasked bool
-	}{
-		"match in another template": {[]string{line, otherLine}, false},
-		"longer line":               {[]string{line + " again", otherLine}, false},
-		"message and error":         {[]string{structuredLine, otherLine}, false},
-		"match in one of its lines": {[]string{line, line + "=zq7"}, true},
-		"truncated line":            {[]string{line + " …", otherLine}, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var rows []map[string]string
-			for _, body := range testCase.lines {
-				rows = append(rows, map[string]string{"body": body})
-			}
-			template := string(logtemplate.Append(nil, []byte(testCase.lines[0])))
-			document, _ := json.Marshal(map[string]any{"template": template, "evidence": []any{map[string]any{"rows": rows}}})
-			maskedDocument, _ := compileRules(t, redact.Rule{Pattern: `token=\w+`}).MaskJSON(document)
-			var actual struct{ Template string }
-			if err := json.Unmarshal(maskedDocument, &actual); err != nil || (actual.Template != template) != testCase.isMasked {
-				t.Errorf("template=%q and error=%v, expected is_masked=%t", actual.Template, err, testCase.isMasked)
 			}
 		})
 	}

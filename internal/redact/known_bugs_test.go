@@ -43,7 +43,7 @@ func TestCutValueOfATemplateWithoutAQuotedLineIsMasked(t *testing.T) {
 	template := logtemplate.Append(nil, []byte("the card of the customer with the following full name "+value))
 	document := fmt.Appendf(nil, `{"evidence":[{"field":"template","op":"=","value":%q}]}`, template)
 	maskedDocument, _ := compileRules(t, redact.Rule{Pattern: value}).MaskJSON(document)
-	knownbugtest.ExpectFailure(t, "template_keeps_words_of_value", checkAbsence(string(maskedDocument), "Asha"))
+	knownbugtest.ExpectFailure(t, "redaction_is_not_retroactive", checkAbsence(string(maskedDocument), "Asha"))
 }
 
 func TestValueInAnUnusualSpellingIsMasked(t *testing.T) {
@@ -61,20 +61,15 @@ func TestValueInAnUnusualSpellingIsMasked(t *testing.T) {
 	}
 }
 
-func TestRuleMasksATemplateThatHasCutAnEscapedValue(t *testing.T) {
-	const body = `{"msg":"could not charge the saved card of the customer named Asha D\u00e9vi Rao"}`
-	document, _ := json.Marshal(map[string]string{"example": body, "template": string(logtemplate.Append(nil, []byte(body)))})
-	maskedDocument, _ := compileRules(t, redact.Rule{Pattern: `[A-Z]\pL+ [A-Z]\pL+ Rao`}).MaskJSON(document)
-	knownbugtest.ExpectFailure(t, "template_keeps_start_of_escaped_value", checkAbsence(string(maskedDocument), "Asha"))
-}
-
 func TestRuleKeepsATemplateWhoseLinesHaveNoMatch(t *testing.T) {
 	const body = "could not refresh the session because the server has refused the token"
 	document, _ := json.Marshal(map[string]string{
 		"example": "login failed token=zq7Secret9x", "template": string(logtemplate.Append(nil, []byte(body))),
 	})
 	maskedDocument, _ := compileRules(t, redact.Rule{Pattern: `token=\w+`}).MaskJSON(document)
-	knownbugtest.ExpectFailure(t, "rule_masks_end_of_unrelated_template", checkAbsence(string(maskedDocument), "the "+redact.Mask))
+	if err := checkAbsence(string(maskedDocument), "the "+redact.Mask); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestMaskOfALabelConfirmsNoGuess(t *testing.T) {
@@ -89,4 +84,15 @@ func TestMaskOfALabelConfirmsNoGuess(t *testing.T) {
 		violation = errors.New("only the right guess gets the stored mask")
 	}
 	knownbugtest.ExpectFailure(t, "mask_confirms_guess", violation)
+}
+
+func TestChangedCopyOfADeletedRuleIsReported(t *testing.T) {
+	masker := compileRules(t, redact.Rule{Attribute: "user"}).WithCollectedValues([]redact.AttributeValue{{Text: "asharao"}}).
+		WithScope(redact.Scope{ResultTimes: model.AllTime}).ForRuleRows()
+	points := decodeSeries(t, model.RuleSourcePrefix+"a", encodeSeries(map[string]string{"__name__": "r", "prefix": "asha"}))
+	var violation error
+	if masker.FindCopiedLabels(points, 0).Derived == nil {
+		violation = errors.New("the label prefix has the start of the value, and is not reported")
+	}
+	knownbugtest.ExpectFailure(t, "deleted_rule_keeps_changed_copy", violation)
 }

@@ -189,12 +189,7 @@ func (m *Masker) maskField(current field, content []byte, context position) ([]b
 	case textField:
 		return m.maskText(content, context.isIdentifier)
 	case messageField:
-		maskedContent, isChanged := m.maskMessage(current.message, content, context)
-		if current.message == timeSeriesSchema && (isChanged || m.masksDerivedLabels()) {
-			maskedSeries, isCopyChanged := m.maskTemplatedSeries(content, maskedContent)
-			return maskedSeries, isChanged || isCopyChanged
-		}
-		return maskedContent, isChanged
+		return m.maskMessage(current.message, content, context)
 	case keyValueField:
 		return m.maskKeyValue(content, context)
 	case anyValueField:

@@ -158,7 +158,7 @@ func (m *Masker) MaskLabels(labels map[string]string) (maskedLabels map[string]s
 		maskedName, maskedValue := parseLabel(label)
 		maskedLabels[string(maskedName)] = string(maskedValue)
 	}
-	if m.WithScope(Scope{isRuleOutput: true}).maskTemplatedLabels(labels, maskedLabels); maps.Equal(labels, maskedLabels) {
+	if maps.Equal(labels, maskedLabels) {
 		return labels, false
 	}
 	return maskedLabels, true

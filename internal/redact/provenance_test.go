@@ -2,8 +2,9 @@ package redact_test
 
 import (
 	"fmt"
-	"maps"
+	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -119,27 +120,26 @@ func TestResultsOfRulesLoseOnlyTheValuesOfTheScope(t *testing.T) {
 	})
 }
 
-func TestTemplatedLabelOfAnAlertGetsTheMaskOfItsSource(t *testing.T) {
-	masker := compileRules(t, redact.Rule{Attribute: "app"}).WithRuleLabels([]redact.RuleLabels{{
-		Name: "A", Derivations: []redact.Derivation{
-			{Label: "owner", IsAlertTemplate: true}, {Label: "team", IsAlertTemplate: true},
-		},
-	}})
-	alert := map[string]string{
-		"__name__": "ALERTS", "alertname": "A", "app": "shop", "namespace": "shop", "owner": "team shop", "team": "web",
-	}
-	actual, _ := masker.MaskLabels(alert)
-	expected := maps.Clone(alert)
-	expected["app"], expected["owner"] = actual["app"], "team "+actual["app"]
-	if !maps.Equal(actual, expected) || !redact.ContainsMask([]byte(actual["app"])) {
-		t.Errorf("labels=%v, expected %v with a mask", actual, expected)
-	}
-	payload, _ := masker.MaskPayload(otlp.FormatRemoteWrite1, model.Metrics, encodeSeries(alert))
-	rows, _ := masker.MaskBlock(decodeSeries(t, "a", encodeSeries(alert)))
-	expectedRow := blocktest.FormatRows(decodeSeries(t, "a", encodeSeries(expected)))[0]
-	for _, maskedRows := range []*block.Block{rows, decodeSeries(t, "a", payload)} {
-		if row := blocktest.FormatRows(maskedRows)[0]; row != expectedRow {
-			t.Errorf("row=%s, expected %s", row, expectedRow)
+func TestRecordedLabelThatCanBeACopyIsReported(t *testing.T) {
+	masker := compileRules(t, redact.Rule{Attribute: "user"}, redact.Rule{Pattern: `acct-\d+`}).
+		WithCollectedValues([]redact.AttributeValue{{Text: "asha.rao@example.com"}, {Text: "4711"}}).
+		WithScope(redact.Scope{Services: []string{"checkout"}, ResultTimes: model.AllTime}).ForRuleRows()
+	payload := encodeSeries(map[string]string{
+		"__name__": "r", "whole": "Asha.Rao@example.com", "longer": "to:asha.rao@example.com", "part": "asha.rao",
+		"number": "4711", "other": "ravi", "user": "ravi", "account": "acct-7", "le": "4711",
+	})
+	for _, testCase := range []struct {
+		source         string
+		uncollectedEnd int64
+		expected       []string
+	}{
+		{model.RuleSourcePrefix + "a", math.MinInt64, []string{"longer", "number", "part", "whole"}},
+		{model.RuleSourcePrefix + "a", math.MaxInt64, []string{"account", "longer", "number", "part", "user", "whole"}},
+		{"sender", math.MaxInt64, nil},
+	} {
+		actual := masker.FindCopiedLabels(decodeSeries(t, testCase.source, payload), testCase.uncollectedEnd).Derived
+		if !slices.Equal(actual, testCase.expected) {
+			t.Errorf("case=%+v has labels=%v", testCase, actual)
 		}
 	}
 }

@@ -30,7 +30,7 @@ type ValueKind uint8
 const (
 	KindValue ValueKind = iota // A rule has masked it by its key or its context.
 	KindMatch                  // A pattern, a Value or the card rule has matched it.
-	KindCopy                   // It is the hash of a label. See CollectCopies.
+	KindCopy                   // Release 0.6.0 has collected the hash of a label. It is ignored.
 	ValueKindCount
 )
 
@@ -160,27 +160,22 @@ func isQuotable(text string) bool {
 
 func isJSONLiteral(text string) bool { return text == "true" || text == "false" || text == "null" }
 
-// isPlaceholder reports whether text, such as "-" or "null", identifies nobody even beside its key.
-func isPlaceholder(text string) bool { return trimPunctuation(text) == "" || isJSONLiteral(text) }
-
 // WithCollectedValues returns a Masker of derived data that knows all values of an erasure.
 func (m *Masker) WithCollectedValues(values []AttributeValue) *Masker {
 	var texts []string
 	var matches valueSet
-	copies := map[string]bool{}
 	for _, value := range values {
 		switch value.Kind {
 		case KindMatch:
 			matches = append(matches, foldText(value.Text))
 		case KindCopy:
-			copies[value.Text] = true
 		default:
 			texts = append(texts, value.Text)
 		}
 	}
 	slices.Sort(matches)
 	result := m.WithQuotedValues(texts)
-	result.collectedMatches, result.copies, result.isErasure = matches, copies, true
+	result.collectedMatches = matches
 	trimmedMatches := slices.Concat(result.collectedValues, matches)
 	for index, text := range trimmedMatches {
 		trimmedMatches[index] = trimPunctuation(text)
@@ -294,7 +289,7 @@ func isInsideWord[Text string | []byte](text Text, offset int) bool {
 
 // appendQuotedRanges appends each occurrence of a quoted value that is not part of a longer word or number.
 func (m *Masker) appendQuotedRanges(ranges []byteRange, text []byte) []byteRange {
-	if ranges = m.appendCutTemplateRanges(ranges, text); len(m.quotedValues)+len(m.documentValues) == 0 {
+	if len(m.quotedValues)+len(m.documentValues) == 0 {
 		return ranges
 	}
 	folded := foldText(text)

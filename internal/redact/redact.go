@@ -67,13 +67,8 @@ type Masker struct {
 	collectedValues              valueSet                  // quotedValues, and the short numbers that it lacks.
 	collectedMatches             valueSet                  // Of KindMatch.
 	trimmedMatches               valueSet                  // collectedMatches and collectedValues after trimPunctuation, without short numbers.
-	copies                       map[string]bool           // Of KindCopy.
 	getPartIndex                 func() *suffixarray.Index // Optional. See isPartOfValue.
-	isErasure                    bool                      // See WithCollectedValues.
-	cutTemplates                 []cutTemplate             // Of the current document.
 	unmatchedSuffixes            []string                  // Of the current document. See findUnmatchedSuffixes.
-	templatedLabels              []string                  // Those of alerts that can be copies of their others.
-	provenance                   labelProvenance           // See WithRuleLabels.
 	collector                    *ValueCollector           // Optional.
 	tenantRules                  *Masker                   // Optional. See WithTenantRules.
 	scope                        Scope

@@ -24,10 +24,9 @@ type Scope struct {
 	// ResultTimes is those of the rows that rules have computed from the scope. See ForRuleRows.
 	ResultTimes model.TimeRange
 
-	receiveTime  int64 // Of a log record without a time.
-	isResult     bool  // See ForResult.
-	isRuleRows   bool  // See ForRuleRows.
-	isRuleOutput bool  // Every series is from a rule.
+	receiveTime int64 // Of a log record without a time.
+	isResult    bool  // See ForResult.
+	isRuleRows  bool  // See ForRuleRows.
 	// needsCollectedMatch keeps each match that no row of the scope has had.
 	needsCollectedMatch bool
 }
@@ -55,12 +54,12 @@ func (m *Masker) WithReceiveTime(timeNanos int64) *Masker {
 func (m *Masker) ForResult(timeNanos int64) *Masker {
 	switch scope := &m.scope; {
 	case !scope.isLimited():
-		return m.WithScope(Scope{isRuleOutput: true})
+		return m.WithScope(Scope{})
 	case timeNanos >= scope.UnmaskedUntil || scope.UnmaskedUntil == 0:
 		return nil
 	default:
 		return m.WithScope(Scope{
-			Services: scope.Services, HasAllValues: scope.HasAllValues, isResult: true, isRuleOutput: true,
+			Services: scope.Services, HasAllValues: scope.HasAllValues, isResult: true,
 			LacksMatches: scope.LacksMatches, needsCollectedMatch: !scope.LacksMatches,
 		})
 	}
@@ -74,7 +73,7 @@ func (m *Masker) ForRuleRows() *Masker {
 	}
 	return m.WithScope(Scope{
 		Signals: []model.Signal{model.Metrics}, Services: m.scope.Services, Times: m.scope.ResultTimes,
-		HasAllValues: true, isResult: true, isRuleRows: true, isRuleOutput: true, needsCollectedMatch: true,
+		HasAllValues: true, isResult: true, isRuleRows: true, needsCollectedMatch: true,
 	})
 }
 

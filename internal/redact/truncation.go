@@ -46,7 +46,7 @@ func (m *Masker) appendTruncatedRanges(ranges []byteRange, text []byte) []byteRa
 // and has nothing to mask. The document keeps that source, so a mask in the quote would hide nothing.
 func (m *Masker) findUnmatchedSuffixes(document gjson.Result) (unmatchedSuffixes []string) {
 	var texts, suffixes []string
-	visitStrings(document, false, func(text string, _ bool) {
+	visitStrings(document, func(text string) {
 		texts = append(texts, text)
 		for prefix := range strings.SplitAfterSeq(text, truncationMark) {
 			if prefix, isTruncated := strings.CutSuffix(prefix, truncationMark); isTruncated && len(prefix) >= minTruncatedBytes {
@@ -68,6 +68,16 @@ func (m *Masker) findUnmatchedSuffixes(document gjson.Result) (unmatchedSuffixes
 		}
 	}
 	return unmatchedSuffixes
+}
+
+func visitStrings(value gjson.Result, visit func(text string)) {
+	if value.Type != gjson.JSON {
+		visit(value.Str)
+		return
+	}
+	for _, child := range value.ForEach {
+		visitStrings(child, visit)
+	}
 }
 
 // measureValuePrefix returns the length of the longest suffix of text with which a selected value can start.

@@ -85,8 +85,10 @@ func TestRepeatOfACanceledErasureReportsTheMatchesThatAlertsKeep(t *testing.T) {
 		}
 		id := startErasure(`(kept|rows)\d`, false)
 		c.waitForErasure(id, "masked rows", func(erasure client.Erasure) bool { return erasure.MaskedRows == 2 })
-		_, err = c.CancelErasure(t.Context(), id)
-		requireSuccess(t, err)
+		for range 2 { // The second also ends the later phases.
+			_, err = c.CancelErasure(t.Context(), id)
+			requireSuccess(t, err)
+		}
 		keptID, rowsID := startErasure(`kept\d`, true), startErasure(`rows\d`, true)
 		c.waitForState(keptID, client.ErasureIncomplete)
 		c.waitForState(rowsID, client.ErasureComplete)

@@ -15,12 +15,12 @@ func TestRepeatEndsOnlyAfterTheFirstErasureHasMaskedItsCopies(t *testing.T) {
 		firstID, repairObjects := c.startBlockedErasure()
 		c.sendAlert("declined " + card) // The first erasure masks it only once it knows all matches of its rows.
 		repeatRequest := request
-		repeatRequest.Rules = request.Rules[:1] // With the same rules, it would wait before its scan.
+		repeatRequest.Rules = request.Rules[:1]
 		repeatRequest.Start, repeatRequest.RevokeSnapshots = time.Now().Add(-time.Hour), true
 		repeat, err := c.StartErasure(t.Context(), repeatRequest)
 		requireSuccess(t, err)
 		c.waitForErasure(repeat.ID, "a wait for the first", func(erasure client.Erasure) bool {
-			return strings.Contains(erasure.WaitsFor, firstID)
+			return strings.Contains(erasure.WaitsFor, firstID) && erasure.ScannedParts == 0
 		})
 		twinRequest := request
 		twinRequest.RevokeSnapshots = true

@@ -45,53 +45,37 @@ func (c *testCluster) listSeries(name string) string {
 	return string(response.Body)
 }
 
-func TestErasureMasksOrReportsTheLabelsThatRulesHaveRenamed(t *testing.T) {
+func TestErasureIsIncompleteUntilTheCopiesOfRulesAreErased(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		c := startCluster(t, startBucket(t))
-		c.sendGauge(map[string]any{"user.email": address, "account": "acct77", "app": "shop", "namespace": "shop", "login": "ravi.k/7"})
+		c.sendGauge(map[string]any{"user.email": address, "namespace": "shop"})
 		putRules := func(rules string) {
 			_, err := c.PutRuleFile(t.Context(), "rules", "", []byte(`groups: [{name: g, interval: 1s, rules: [`+rules+`]}]`))
 			requireSuccess(t, err)
 		}
-		const keptRules = `{record: by_namespace, expr: 'sum by (namespace) (depth)'},
-		{record: by_person, expr: 'sum by (person) (label_replace(depth, "person", "$1", "login", "(.*)/.*"))'},
-		{record: by_customer, expr: 'sum by (customer) (label_replace(depth, "customer", "$1", "user_email", "(.*)"))'}`
-		putRules(keptRules + `, {record: by_payer, expr: 'sum by (payer) (label_join(depth, "payer", "", "account"))'}`)
-		waittest.WaitUntil(t, waitTimeout, "the rules have recorded their series", func() bool {
-			return strings.Contains(c.listSeries("by_customer"), address) && strings.Contains(c.listSeries("by_payer"), "acct77") &&
-				strings.Contains(c.listSeries("by_person"), "ravi.k")
+		const plainRule = `{record: by_namespace, expr: 'sum by (namespace) (depth)'}`
+		putRules(plainRule + `,
+		{record: by_customer, expr: 'sum by (customer) (label_replace(depth, "customer", "$1", "user_email", "(.*)"))'}`)
+		waittest.WaitUntil(t, waitTimeout, "the rule has recorded its series", func() bool {
+			return strings.Contains(c.listSeries("by_customer"), address)
 		})
-		putRules(keptRules)
-		expectedReasons, ids := map[string]string{
-			"user.email": "", "app": "", "account": "labels=[payer]", "login": "labels=[person]",
-		}, map[string]string{}
-		for attribute := range expectedReasons {
+		expectErasure := func(attribute, expectedReason string) {
 			erasure, err := c.StartErasure(t.Context(), client.ErasureRequest{
 				ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Attribute: attribute}},
 			})
 			requireSuccess(t, err)
-			ids[attribute] = erasure.ID
-		}
-		for attribute, reason := range expectedReasons {
-			erasure := c.waitForErasure(ids[attribute], "its end", func(erasure client.Erasure) bool { return !erasure.IsRunning() })
-			if (erasure.State == client.ErasureComplete) != (reason == "") || !strings.Contains(strings.Join(erasure.Remaining, "\n"), reason) {
-				t.Errorf("attribute=%s has erasure=%+v, expected reason=%q", attribute, erasure, reason)
+			erasure = c.waitForErasure(erasure.ID, "its end", func(erasure client.Erasure) bool { return !erasure.IsRunning() })
+			if (erasure.State == client.ErasureComplete) != (expectedReason == "") ||
+				!strings.Contains(strings.Join(erasure.Remaining, "\n"), expectedReason) {
+				t.Errorf("attribute=%s has erasure=%+v, expected reason=%q", attribute, erasure, expectedReason)
 			}
 		}
-		expectedStateByID := map[string]string{} // Of the repeats, which find only masked rows.
-		for attribute, expectedState := range map[string]string{"login": client.ErasureIncomplete, "user.email": client.ErasureComplete} {
-			repeat, err := c.StartErasure(t.Context(), client.ErasureRequest{
-				ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Attribute: attribute}},
-			})
-			requireSuccess(t, err)
-			expectedStateByID[repeat.ID] = expectedState
-		}
-		for id, expectedState := range expectedStateByID {
-			c.waitForState(id, expectedState)
-		}
-		if series := c.listSeries("by_customer"); strings.Contains(series, address) || strings.Count(series, "REDACTED") != 1 {
-			t.Errorf("series=%s, expected one with a mask", series)
-		}
+		expectErasure("absent", "rules=[by_customer]")
+		putRules(plainRule)
+		expectErasure("user.email", "labels=[customer]")
+		expectErasure("user.email", "with the same rules")
+		expectErasure("customer", "")
+		expectErasure("user.email", "")
 		if series := c.listSeries("by_namespace"); strings.Contains(series, "REDACTED") || !strings.Contains(series, `"shop"`) {
 			t.Errorf("series=%s, expected no mask", series)
 		}

@@ -174,6 +174,7 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 	selector := &entry.Selector
 	result := client.Erasure{
 		ID: fmt.Sprintf("%016x", entry.ID), State: stateNames[entry.Phase], WaitsFor: entry.Wait,
+		Canceled: entry.IsCanceled,
 		ErasureFilter: client.ErasureFilter{
 			Start: formatBound(selector.Times.Start, model.AllTime.Start), End: formatBound(selector.Times.End, model.AllTime.End),
 			Tenant: selector.Tenant, Services: selector.Services,
@@ -201,7 +202,11 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 	if names := entry.LabelMatches.ListUnexplained(); len(names) > 0 && entry.Phase > catalog.ErasingRows {
 		result.Remaining = append(result.Remaining, fmt.Sprintf("the series that rules have recorded can have a copy of "+
 			"a selected value in labels=%v, whose source is not certain; check those, and erase them by "+
-			"value or by attribute", names))
+			"attribute", names))
+	}
+	if names := entry.LabelMatches.Rules; len(names) > 0 {
+		result.Remaining = append(result.Remaining, fmt.Sprintf("rules=%v can copy a value, or a part of it, into the "+
+			"labels or annotations of their results; check those, and erase each copy by attribute or by value", names))
 	}
 	if entry.HasOmittedValues {
 		result.Remaining = append(result.Remaining,
@@ -225,11 +230,11 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 	if entry.LacksEarlierValues && entry.Phase == catalog.ErasureComplete {
 		result.Remaining = append(result.Remaining,
 			"an earlier erasure has masked rows with one of the attributes, or with a pattern that has an anchor or a value group, and "+
-				"ended early, so notes, alerts and audit records can quote their values without the key or context; erase those by value")
+				"ended early or exceeded a limit, so notes, alerts and audit records can quote their values without the key or context; erase those by value")
 	}
 	if entry.IncompletePredecessor != 0 {
 		result.Remaining = append(result.Remaining, fmt.Sprintf("erasure id=%016x has masked rows with the same rules, and can "+
-			"have left copies of their values, which no repeat can find; see its status or, if it was canceled, the labels that rules derive", entry.IncompletePredecessor))
+			"have left copies of their values, which no repeat can find; see its status", entry.IncompletePredecessor))
 	}
 	if entry.Phase == catalog.ErasureComplete {
 		result.UnmatchedRules = listRuleIndexes(entry.UnmatchedRules)
