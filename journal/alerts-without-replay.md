@@ -21,7 +21,7 @@ memory, and a successor takes `KnownAt` from the state.
 
 **Short episodes paged twice.** With a sender that delivers every 30 s, the wait for coverage varies by that much, so a resolution often waited less than its firing, and the episode counted as missed.
 Posting the resolution with an end in the future was the first idea. By our reading of Alertmanager's merge, two firing alerts keep the later end, so that would not have ended it. The resolution is now withheld until the episode is seen, if that is at most
-a minute away and the firing was posted at least 5 s ago. No firing is later. A longer hold was rejected, because an inhibitor that starts meanwhile would then cost the page. An episode that begins and ends within one delivery can still page twice.
+25 s away, or up to a minute if the resolution has itself waited as long, and the firing was posted at least 5 s ago. No firing is later. A constant limit of a minute failed `TestEachEpisodePagesDespiteStallsAndFailovers`: it delayed timely resolutions after a stall. A longer hold was rejected, because an inhibitor that starts meanwhile would then cost the page. An episode that begins and ends within one delivery can still page twice.
 
 **Which labels?** Routes can match any label, so the further alert keeps all. Inhibitions then match it too. Another `alertname` would escape some inhibitions, and
 miss the routes that name alerts. It lasts 15 minutes: a longer time outlasts more inhibitors, but it then also inhibits current alerts for longer.

@@ -87,6 +87,11 @@ func (d *Delivery) Send(ctx context.Context, episodes []Notification, stateTime 
 	}
 	isFirstFailure := (annotationErr != nil || postErr != nil) && !d.hasFailed
 	d.hasFailed = annotationErr != nil || postErr != nil
+	for _, holdEnd := range d.holdEnds {
+		if postErr == nil && holdEnd.Sub(startTime) < pendingResendInterval {
+			return transitionInterval
+		}
+	}
 	if isPending || isFirstFailure || len(d.holdEnds) > 0 || findBacklog(episodes, d.getDelivered()) != (deliveryTimes{}) {
 		return pendingResendInterval
 	}

@@ -194,8 +194,8 @@ func TestResolutionWithAShorterWaitIsHeldInsteadOfPagingAgain(t *testing.T) {
 		sendAfter(0)
 		episode.EndsAt = episode.StartsAt.Add(2 * time.Minute)
 		for _, elapsed := range []time.Duration{90 * time.Second, 114 * time.Second} {
-			if delay := sendAfter(elapsed); delay != pendingResendInterval {
-				t.Errorf("delay=%s after elapsed=%s, expected %s", delay, elapsed, pendingResendInterval)
+			if delay := sendAfter(elapsed); delay > pendingResendInterval {
+				t.Errorf("delay=%s after elapsed=%s, expected at most %s", delay, elapsed, pendingResendInterval)
 			}
 			if hasFailover {
 				delivery.shownAt, delivery.holdEnds = nil, nil
@@ -204,5 +204,12 @@ func TestResolutionWithAShorterWaitIsHeldInsteadOfPagingAgain(t *testing.T) {
 		alertmanager.expectCalls(t, "[a+1000]")
 		sendAfter(115 * time.Second)
 		alertmanager.expectCalls(t, "[a-121000]")
+	}
+}
+
+func TestTimelyResolutionAfterAStallIsNotHeld(t *testing.T) {
+	episode := newEpisode("a", 1000, 81_000)
+	if _, isHeld := findHoldEnd(&episode, episode.StartsAt.Add(50*time.Second), episode.EndsAt.Add(time.Second)); isHeld {
+		t.Error("a resolution that has waited for 1 s is held for 44 s")
 	}
 }

@@ -20,8 +20,9 @@ const (
 	// An episode is seen once Alertmanager has had it for its duration less seenTolerance, or for maxSeenDuration, which
 	// exceeds the default group_wait and group_interval together.
 	seenTolerance, maxSeenDuration = 5 * time.Second, 6 * time.Minute
-	// maxHoldDuration is the export interval of the slowest stock sender, by which the wait for coverage varies.
-	maxHoldDuration = time.Minute
+	// The wait for coverage varies by the interval of the senders. A resolution is held for at most its own wait, within
+	// these limits, which suffice for intervals of 30 s and of a minute. A greater difference is that of a stall.
+	minHoldLimit, maxHoldLimit = 30*time.Second - seenTolerance, time.Minute
 )
 
 // isMissed reports whether Alertmanager can have had no flush within the ended episode. It has had the labels as firing
@@ -39,7 +40,8 @@ func getSeenTime(episode *Notification, shownAt time.Time) time.Time {
 // with an end in the future would not do, because Alertmanager keeps the later end of two firing alerts.
 func findHoldEnd(episode *Notification, shownAt, now time.Time) (end time.Time, isHeld bool) {
 	end = getSeenTime(episode, shownAt)
-	return end, now.Sub(shownAt) >= seenTolerance && end.After(now) && end.Sub(now) <= maxHoldDuration
+	limit := min(max(now.Sub(episode.EndsAt), minHoldLimit), maxHoldLimit)
+	return end, now.Sub(shownAt) >= seenTolerance && end.After(now) && end.Sub(now) <= limit
 }
 
 // newMissedAlert takes at least one ended episode of one label set, in order. Its start is old, so Alertmanager skips
