@@ -83,6 +83,8 @@ type Tenant struct {
 	MaxSeries            int             `yaml:"max_series"`
 	MaxAttributes        int             `yaml:"max_attributes"`
 	MaxNestingDepth      int             `yaml:"max_nesting_depth"`
+	// ReplicaLabel is otlp.Options.ReplicaLabel.
+	ReplicaLabel string `yaml:"replica_label"`
 }
 
 // Node holds the resource budgets of each node. A zero is derived from the machine.

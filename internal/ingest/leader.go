@@ -197,6 +197,9 @@ func (s *Service) getDecodeOptions(stream *model.StreamKey, format otlp.Format, 
 		MaxTime: max(s.options.Clock.GetUpperBound(), replicatedTime) + int64(maxClockSkew),
 		Limits:  otlp.Limits{MaxAttributeCount: tenant.MaxAttributes, MaxNestingDepth: tenant.MaxNestingDepth},
 	}
+	if format != otlp.FormatOTLP && options.Version >= otlp.ReplicaLabelVersion {
+		options.ReplicaLabel = tenant.ReplicaLabel
+	}
 	if epoch := s.options.Catalog.GetNewestEpoch(); epoch != nil { // replicatedTime is behind after downtime.
 		options.MaxTime = max(options.MaxTime, epoch.SealedAt+int64(maxClockSkew))
 	}

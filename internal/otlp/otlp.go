@@ -13,6 +13,9 @@ import (
 // Version is the newest decoder version. It changes whenever a payload would decode to different rows.
 const Version = 6
 
+// ReplicaLabelVersion is the first decoder version whose log entries have Options.ReplicaLabel.
+const ReplicaLabelVersion = 6
+
 // GetVersion returns the newest decoder version that all nodes of a cluster at clusterVersion have.
 func GetVersion(clusterVersion model.ClusterVersion) int {
 	if clusterVersion < model.Version070 {
@@ -70,6 +73,9 @@ type Options struct {
 	MaxTime     int64 // Unix nanoseconds, inclusive. Later records are rejected. Zero selects no limit.
 	Limits      Limits
 	Version     int // Zero selects the newest.
+	// ReplicaLabel, if set, is a label of remote write that is stored as semconv.ReplicaLabel. Thanos's "replica" needs
+	// that, because an application's label of that name is the same data.
+	ReplicaLabel string
 	// RefusedRows are ascending rows that the leader removed from the decoded records. They count as rejected.
 	RefusedRows []uint32
 	// Reserve, if set, is called before the rows grow beyond the size of the payload. Its error ends Decode.

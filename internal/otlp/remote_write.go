@@ -214,6 +214,9 @@ func (d *decoder) decodeTimeSeries(series []byte, tagHistogram, tagExemplar uint
 		d.parseLabels(series)
 	}
 	name, job, instance := d.takeIdentityLabels()
+	if d.options.ReplicaLabel != "" {
+		d.renameReplicaLabel()
+	}
 	if len(name) == 0 {
 		d.reject("a time series has no __name__ label")
 	}

@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/semconv"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -133,4 +134,17 @@ func (d *decoder) takeIdentityLabels() (name, job, instance []byte) {
 	}
 	d.attributes = d.attributes[:keptCount]
 	return name, job, instance
+}
+
+var replicaLabel = []byte(semconv.ReplicaLabel)
+
+// renameReplicaLabel applies Options.ReplicaLabel to d.attributes, unless they already have the new name.
+func (d *decoder) renameReplicaLabel() {
+	findLabel := func(name string) int {
+		return slices.IndexFunc(d.attributes, func(label attribute) bool { return string(label.key) == name })
+	}
+	if index := findLabel(d.options.ReplicaLabel); index >= 0 && findLabel(semconv.ReplicaLabel) < 0 {
+		d.attributes[index].key = replicaLabel
+		d.sortAttributes()
+	}
 }

@@ -144,6 +144,9 @@ func (e *entry) appendTrailer(data []byte) []byte {
 	} {
 		data = binary.AppendVarint(data, value)
 	}
+	if hasReplicaLabel(options) {
+		data = wire.AppendBytes(data, options.ReplicaLabel)
+	}
 	if e.hasStamp || e.counts != (storedCounts{}) {
 		data = wire.AppendUvarints(data, e.counts[:]...)
 	}
@@ -154,6 +157,11 @@ func (e *entry) appendTrailer(data []byte) []byte {
 		data = binary.AppendUvarint(data, uint64(row))
 	}
 	return data
+}
+
+// hasReplicaLabel reports whether an entry with options has that field, which can be empty.
+func hasReplicaLabel(options *otlp.Options) bool {
+	return options.Format != otlp.FormatOTLP && options.Version >= otlp.ReplicaLabelVersion
 }
 
 // decodeEntry returns an entry whose body aliases data.
@@ -186,6 +194,9 @@ func decodeEntry(data []byte) (entry, error) {
 		Format:      otlp.Format(reader.ReadVarint()), Version: int(reader.ReadVarint()),
 		MinTime: reader.ReadVarint(), MaxTime: reader.ReadVarint(),
 		Limits: otlp.Limits{MaxAttributeCount: int(reader.ReadVarint()), MaxNestingDepth: int(reader.ReadVarint())},
+	}
+	if options := &decodedEntry.payload.Options; hasReplicaLabel(options) {
+		options.ReplicaLabel = reader.ReadString()
 	}
 	if version >= entryVersionWithCounts {
 		for index := range decodedEntry.counts {

@@ -8,7 +8,7 @@ Known from the documents.
 
 **Cause.** Remote write does not tell an external label from one of the target.
 
-**No fix exists** without a setting, which would be a feature. Two deployments of two real Prometheus servers wrote to one cluster:
+**No fix exists** without a setting. 0.7.0 has the tenant's `replica_label`. Two deployments of two real Prometheus servers wrote to one cluster:
 
 | Deployment | Right `sum(connections)` |
 |---|---|
@@ -18,6 +18,6 @@ Known from the documents.
 All fields of the stored records but their times and the scrapes' durations were equal, in all 12 series. That includes `up`, so two `up` series of one `instance` prove no pair, and each deployment has two senders.
 Any rule that gives 10 for the first gives 10 for the second. A doubled sum is removed by `max without (replica)` or by renaming the label, whereas a merge would hide the failure of one replica.
 
-**Cost.** None: no fix was made.
+**Cost.** None without the setting.
 
 **Test.** `TestReplicasOfThanosCountOnce`, expected to fail.
