@@ -3,6 +3,7 @@ package semconv
 import (
 	"bytes"
 	"cmp"
+	"slices"
 )
 
 // Level is one of OpenTelemetry's six ranges of severity numbers.
@@ -122,11 +123,17 @@ func findHeaderLevel(body []byte, decoderVersion int) Level {
 			return LevelInfo + Level(index)
 		}
 	}
-	if level := findPriorityLevel(body); level != LevelUnknown && decoderVersion >= 6 {
-		return level
+	if body[0] == '<' && decoderVersion >= 6 {
+		if level := findPriorityLevel(body); level != LevelUnknown {
+			return level
+		}
 	}
 	start, wordCount := 0, 0
 	for start < min(len(body), maxHeaderBytes) && wordCount < maxHeaderWords && body[start] != '"' {
+		if !isWordByte[body[start]] {
+			start++
+			continue
+		}
 		end := skipWord(body, start)
 		if word := body[start:end]; len(word) >= 3 {
 			wordCount++
@@ -136,7 +143,7 @@ func findHeaderLevel(body []byte, decoderVersion int) Level {
 			isValue := start > 0 && (body[start-1] == '=' || body[start-1] == '/')
 			isUppercase := word[len(word)-1]&lowercaseBit == 0 && !isValue
 			if isBracketed || isPrefix || isColumn || isUppercase ||
-				decoderVersion >= 6 && isDelimited(body, start, end, wordCount == 1) {
+				decoderVersion >= 6 && canEndColumn(body, end) && isDelimited(body, start, end, wordCount == 1) {
 				// In uppercase, FAIL is the result of a test or a check.
 				if level := ParseLoggedLevel(word, decoderVersion); level != LevelUnknown && string(word) != "FAIL" &&
 					(decoderVersion < 5 || !isInSentence(body, start, end)) {
@@ -144,7 +151,7 @@ func findHeaderLevel(body []byte, decoderVersion int) Level {
 				}
 			}
 		}
-		start = max(end, start+1)
+		start = end
 	}
 	return LevelUnknown
 }
@@ -153,9 +160,6 @@ func findHeaderLevel(body []byte, decoderVersion int) Level {
 // bits are the severity (RFC 5424, section 6.2.1).
 func findPriorityLevel(body []byte) Level {
 	const maxPriority = 191
-	if body[0] != '<' {
-		return LevelUnknown
-	}
 	priority, end := 0, 1
 	for ; end < min(len(body), len("<191")) && body[end]-'0' <= 9; end++ {
 		priority = 10*priority + int(body[end]-'0')
@@ -166,6 +170,11 @@ func findPriorityLevel(body []byte) Level {
 	return [...]Level{
 		LevelFatal, LevelFatal, LevelFatal, LevelError, LevelWarn, LevelInfo, LevelInfo, LevelDebug,
 	}[priority%8]
+}
+
+// canEndColumn is false if the next word follows body[end], which is the usual case. It is inlined.
+func canEndColumn(body []byte, end int) bool {
+	return end+1 >= len(body) || body[end] != ' ' || !isLetter(body[end+1])
 }
 
 // isDelimited reports whether the word body[start:end] is a column of a header in any case: "[error   ]", "[ warn]",
@@ -219,10 +228,7 @@ func isInSentence(body []byte, start, end int) bool {
 // record, and the outermost fields of JSON can be LoggerFields, whose number counts only without a named level.
 // From version 6, their number also precedes a nested named level, and white space can surround a colon.
 func findFieldLevel(body []byte, decoderVersion int) (level Level) {
-	hasRulesOf060, valuePrefix := decoderVersion >= 5, `" `
-	if decoderVersion >= 6 {
-		valuePrefix = "\" \t\r\n"
-	}
+	hasRulesOf060 := decoderVersion >= 5
 	var loggerFields LoggerFields
 	var levelKey []byte
 	depth, levelDepth, objectDepth := 0, 0, 1
@@ -246,13 +252,13 @@ func findFieldLevel(body []byte, decoderVersion int) (level Level) {
 		}
 		isKey := end < len(body) && body[end] == separator
 		if isKey && hasRulesOf060 && separator == ':' && depth == objectDepth && IsLoggerField(key[1:len(key)-1]) {
-			value := bytes.TrimLeft(body[end+1:], valuePrefix)
+			value := trimValuePrefix(body[end+1:], decoderVersion)
 			if loggerFields.Add(key[1:len(key)-1], value[:skipValue(value)]); loggerFields.namedLevel != LevelUnknown {
 				return loggerFields.namedLevel
 			}
 		}
 		if isKey && IsLevelKey(key) {
-			value := bytes.TrimLeft(body[end+1:], valuePrefix)
+			value := trimValuePrefix(body[end+1:], decoderVersion)
 			fieldLevel := ParseLoggedLevel(value[:skipWord(value, 0)], decoderVersion)
 			if fieldLevel != LevelUnknown && (level == LevelUnknown || depth < levelDepth && bytes.Equal(key, levelKey)) {
 				if level, levelKey, levelDepth = fieldLevel, key, depth; depth <= 0 || !hasRulesOf060 {
@@ -268,8 +274,19 @@ func findFieldLevel(body []byte, decoderVersion int) (level Level) {
 	return cmp.Or(level, loggerFields.GetLevel())
 }
 
+// trimValuePrefix removes quotation marks and spaces, and from decoderVersion 6 any white space.
+func trimValuePrefix(text []byte, decoderVersion int) []byte {
+	for len(text) > 0 && (text[0] == '"' || text[0] == ' ' || text[0] < ' ' && decoderVersion >= 6) {
+		text = text[1:]
+	}
+	return text
+}
+
 // IsLevelKey reports whether key is one under which logging libraries write the level.
 func IsLevelKey(key []byte) bool {
+	if !slices.ContainsFunc(key, func(character byte) bool { return character|lowercaseBit == 'v' }) { // Most keys end here.
+		return false
+	}
 	var storage [maxFoldedLength]byte
 	switch string(foldName(&storage, key)) {
 	case "level", "lvl", "severity", "loglevel", "levelname", "severitytext":
@@ -279,9 +296,16 @@ func IsLevelKey(key []byte) bool {
 	}
 }
 
+var isWordByte = func() (table [256]bool) {
+	for character := range table {
+		table[character] = isLetter(byte(character)) || character == '_'
+	}
+	return table
+}()
+
 // skipWord returns the index after the letters and underscores at index.
 func skipWord(text []byte, index int) int {
-	for index < len(text) && (isLetter(text[index]) || text[index] == '_') {
+	for index < len(text) && isWordByte[text[index]] {
 		index++
 	}
 	return index
