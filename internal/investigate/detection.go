@@ -38,6 +38,7 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 	details.recordSigns()
 	details.scope.SelectSymptoms()
 	details.scope.ConfirmLostRequests()
+	details.dismissFaintSymptoms()
 	if err := onsets.removeLossesOfCallees(ctx); err != nil {
 		return nil, err
 	}

@@ -47,6 +47,7 @@ type projection struct {
 	namedSuspects []suspect
 	// reportedWindows are those of the result.
 	reportedWindows callgraph.Windows
+	health          scopeHealth
 }
 
 func (r reader) isRecordStale() bool {
@@ -115,7 +116,7 @@ func (r reader) newProjection(
 	if p.scope, isKnown = record.SelectScope(request.Service); !isKnown {
 		return nil, reasonUnknownScope, nil
 	}
-	p.isFleetWide = request.Service == ""
+	p.isFleetWide, p.windows.retainedFrom = request.Service == "", r.snapshot.RetainedFrom.GetLatest()
 	if p.selectEpisodes(); !p.hasObservedWindows() && !p.hasEarlierEpisode() {
 		return nil, reasonOtherTime, nil
 	} else if len(p.episodes) == 0 && !p.canProjectHealth() {
@@ -175,11 +176,12 @@ func (p *projection) selectEpisodes() {
 	}
 }
 
-// canProjectHealth reports whether the record can stand for a search that would find no cause. That of a smaller scope
-// has a lower threshold, and is cheap. While history is being loaded, the record can lack whole services.
+// canProjectHealth reports whether the record can stand for a search that would find no cause. While history is being
+// loaded, the record can lack whole services.
 func (p *projection) canProjectHealth() bool {
 	hasWindow := p.isInRecordWindow() || p.isRecordStale() && p.windows.current.Start >= p.record.Current.Start
-	return p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil && hasWindow &&
+	isHealthyFleet := p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil && hasWindow
+	return (isHealthyFleet || !p.isFleetWide && p.canProjectScopeHealth()) &&
 		!slices.ContainsFunc(p.record.Coverage, func(entry coverage.Coverage) bool { return entry.HasRecentRecording })
 }
 
@@ -230,12 +232,16 @@ func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searc
 	var further furtherCauses
 	err := admission.CallAll(ctx, timeRead("project_coverage", p.projectCoverage),
 		timeRead("project_evidence", func(ctx context.Context) error { return p.readConfirmedEvidence(ctx, plans) }),
+		timeRead("project_health", p.measureScopeHealth),
 		timeRead("project_suspects", func(ctx context.Context) (err error) {
 			further, err = p.searchSuspects(ctx)
 			return err
 		}))
 	if err != nil {
 		return nil, "", err
+	}
+	if isHealthy, err := p.isScopeHealthy(ctx); !isHealthy || err != nil {
+		return nil, reasonNoEpisode, err
 	}
 	plans, reason := p.selectConfirmedPlans(plans)
 	switch {
@@ -356,10 +362,12 @@ func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.A
 	p.unexplained = selectSymptoms(record.Unexplained)
 	projected := p.newAnalysis(p.reportedWindows, plans, selectSymptoms(record.Ended))
 	projected.SearchedThroughNanos = record.Current.End
-	if len(plans) == 0 {
+	if len(plans) == 0 && p.isFleetWide {
 		projected.Bounds = record.Bounds
+	} else if len(plans) == 0 {
+		projected.Bounds = p.health.bounds
 	}
-	if p.hasOwnWindows() {
+	if p.hasOwnWindows() && !p.health.isMeasured {
 		projected.BoundedTimes = record.Current
 	}
 	return &projected

@@ -163,16 +163,28 @@ func (a *screenStage) predictScope(record *analysis.Record) *detectionStage {
 func (a *detectionStage) readCoverageAndDetails(ctx context.Context) error {
 	task := a.planDetails(a.scope.ListServices())
 	task.Layout = detailPrecision.layOutCells(a.windows)
-	names := a.listCoveredServices()
-	_, err := readOnce(ctx, func(ctx context.Context) ([]coverage.Coverage, error) {
-		coverages, err := a.GetCoverage(ctx, a.snapshot, names, a.windows.current)
-		task.Progress = convertCoverage(coverages, task.Services)
-		return coverages, err
-	}, names, a.windows.current)
-	if err == nil && task.Progress != nil {
-		_, err = detailStep.remoteStep.runOnOwners(ctx, a.reader, task)
+	readDetails := func(ctx context.Context, task servicesTask) error {
+		_, err := detailStep.remoteStep.runOnOwners(ctx, a.reader, task)
+		return err
 	}
-	return err
+	return admission.CallAll(ctx, func(ctx context.Context) error {
+		const usualCoverageDelayNanos = 2 * exportDelayNanos
+		if a.request.Current.IsZero() || a.windows.current.End > a.snapshot.Epoch.SealedAt-usualCoverageDelayNanos {
+			return nil
+		}
+		return readDetails(ctx, task) // The task of a covered window has no Progress.
+	}, func(ctx context.Context) error {
+		names, task := a.listCoveredServices(), task
+		_, err := readOnce(ctx, func(ctx context.Context) ([]coverage.Coverage, error) {
+			coverages, err := a.GetCoverage(ctx, a.snapshot, names, a.windows.current)
+			task.Progress = convertCoverage(coverages, task.Services)
+			return coverages, err
+		}, names, a.windows.current)
+		if err != nil || task.Progress == nil {
+			return err
+		}
+		return readDetails(ctx, task)
+	})
 }
 
 // listRecordedCallees returns names, and each name for which a peer of their services in record can stand, directly or not.

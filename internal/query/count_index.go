@@ -174,8 +174,8 @@ func (e *Engine) visitUnitCounts(
 	ctx context.Context, snapshot catalog.Snapshot, step *dispatch.Plan, request CountRequest,
 	visit func(service string, counts []Count) error,
 ) (omittedRanges []model.TimeRange, isCounted bool, err error) {
-	// The index has a service on one node, but its newest rows can be on every node.
-	isNarrower := len(request.Services) == 1 && len(step.Units) > 1
+	// The index has a service on one node, but its rows can be on every node, or in the object store.
+	isNarrower := len(request.Services) == 1 && len(step.Units) > 0
 	if e.countIndex == nil || request.Field == 0 || !isNarrower && step.RemainingTimes.IsEmpty() &&
 		e.countPartRows(step.Units, snapshot.Tenant, request.Signal) < e.minIndexedRows {
 		return nil, false, nil
