@@ -195,6 +195,7 @@ func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Resp
 	if !hasAffinity {
 		nodeIndex = int(c.nextNode.Add(1) % uint64(len(c.nodes)))
 	}
+	nodeIndex = c.avoidDownNode(nodeIndex)
 	var retryDeadline time.Time
 	if c.options.RetryTimeout != 0 {
 		retryDeadline = startTime.Add(c.options.RetryTimeout)
@@ -237,8 +238,14 @@ func (c *Client) sendWithRetries(ctx context.Context, request httpRequest) (Resp
 		case <-ctx.Done():
 			return Response{}, fmt.Errorf("%w; the last attempt failed: %w", context.Cause(ctx), err)
 		}
-		// Another node would only forward the batch to the leader that has refused it.
-		if !hasAffinity || !HasStatus(err, http.StatusTooManyRequests) {
+		preferredIndex, upIndex := c.findPreferredNode(response.Header), c.avoidDownNode(nodeIndex)
+		switch isRateLimited := HasStatus(err, http.StatusTooManyRequests); {
+		case isRateLimited && preferredIndex >= 0:
+			nodeIndex, hasAffinity = c.avoidDownNode(preferredIndex), true
+		case isRateLimited && hasAffinity: // Another node would only forward the batch to the leader that has refused it.
+		case upIndex != nodeIndex:
+			nodeIndex = upIndex
+		default:
 			nodeIndex++
 		}
 	}
@@ -256,6 +263,7 @@ func (c *Client) computeRetryDelay(err error, attemptCount int) time.Duration {
 	return delay
 }
 
+// sendOnce also returns the Header of a refusal.
 func (c *Client) sendOnce(
 	ctx context.Context, target *node, request httpRequest, retryDeadline time.Time,
 ) (Response, error) {
@@ -288,7 +296,7 @@ func (c *Client) sendOnce(
 		return Response{}, err
 	}
 	if response.StatusCode/100 != 2 || !request.isConfirmation(response.Header) {
-		return Response{}, parseError(response, body)
+		return Response{Header: response.Header}, parseError(response, body)
 	}
 	return Response{Header: response.Header, Body: body}, nil
 }

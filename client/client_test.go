@@ -287,6 +287,56 @@ func TestRefusedBatchIsRetriedOnTheNodeOfItsSource(t *testing.T) {
 	}
 }
 
+func TestRefusedBatchIsRetriedOnThePreferredNode(t *testing.T) {
+	var forwardedCount atomic.Int64
+	var leaderURL string
+	urls := make([]string, 8)
+	for index := range urls {
+		urls[index] = startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			if "http://"+request.Host != leaderURL {
+				forwardedCount.Add(1)
+				writer.Header().Set("X-Preferred-Node-Url", leaderURL)
+				writer.WriteHeader(http.StatusTooManyRequests)
+			}
+		})
+	}
+	leaderURL = urls[0]
+	c := newTestClient(t, Options{URLs: urls})
+	for index := range urls {
+		if _, err := c.SendBatch(t.Context(), Batch{StreamKey: StreamKey{Signal: Logs, Source: urls[index]}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count := forwardedCount.Load(); count != int64(len(urls)-1) {
+		t.Errorf("forwarded_count=%d, expected one for each source that started on another node", count)
+	}
+}
+
+func TestRequestsOfDownNodesAreSpread(t *testing.T) {
+	const upCount, downCount, requestCount = 4, 12, 800
+	var counts [upCount]atomic.Int64
+	var urls []string
+	for index := range upCount + downCount {
+		urls = append(urls, startServer(t, func(http.ResponseWriter, *http.Request) {
+			if index >= upCount {
+				panic(http.ErrAbortHandler)
+			}
+			counts[index].Add(1)
+		}))
+	}
+	c := newTestClient(t, Options{URLs: urls})
+	for index := range requestCount {
+		if _, err := c.SendBatch(t.Context(), Batch{StreamKey: StreamKey{Signal: Logs, Source: fmt.Sprint(index)}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for index := range counts {
+		if count := counts[index].Load(); count > requestCount/2 {
+			t.Errorf("node=%d has request_count=%d of %d", index, count, requestCount)
+		}
+	}
+}
+
 func TestMisconfigurationIsNotRetried(t *testing.T) {
 	url := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, `{"error": {"code": "misconfigured"}}`, http.StatusServiceUnavailable)

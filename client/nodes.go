@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -38,6 +39,26 @@ func (c *Client) selectNode(startIndex int) int {
 	return startIndex % len(c.nodes)
 }
 
+// avoidDownNode returns startIndex if that node is up, or all are down. Otherwise it returns a random node that is up, because
+// the next one in Options.URLs would get the requests of a whole zone.
+func (c *Client) avoidDownNode(startIndex int) int {
+	if !c.nodes[startIndex].isDown.Load() {
+		return startIndex
+	}
+	var upIndexes []int
+	for index, candidate := range c.nodes {
+		if candidate.isDown.Load() {
+			c.startProbe(candidate)
+		} else {
+			upIndexes = append(upIndexes, index)
+		}
+	}
+	if len(upIndexes) == 0 {
+		return startIndex
+	}
+	return upIndexes[rand.IntN(len(upIndexes))]
+}
+
 // startProbe runs probeNode in the background, at most once per probeInterval.
 func (c *Client) startProbe(target *node) {
 	nowNanos, lastNanos := time.Now().UnixNano(), target.lastProbeNanos.Load()
@@ -61,16 +82,20 @@ func (t *affinityTable) getNode(source string) (nodeIndex int, isFound bool) {
 	return nodeIndex, isFound
 }
 
+// findPreferredNode returns the index of the node to which a batch was forwarded, or -1. A preferred URL that is not among
+// Options.URLs is ignored, so that the key goes to no other address.
+func (c *Client) findPreferredNode(header http.Header) int {
+	url := header.Get("X-Preferred-Node-Url")
+	return slices.IndexFunc(c.nodes, func(candidate *node) bool { return candidate.url == url })
+}
+
 // updateAffinity records the node that acknowledged a batch of source, or the one that it forwarded the batch to.
-// A preferred URL that is not among Options.URLs is ignored, so that the key goes to no other address.
 func (c *Client) updateAffinity(source string, nodeIndex int, header http.Header) {
 	if source == "" {
 		return
 	}
-	if url := header.Get("X-Preferred-Node-Url"); url != "" {
-		if index := slices.IndexFunc(c.nodes, func(candidate *node) bool { return candidate.url == url }); index >= 0 {
-			nodeIndex = index
-		}
+	if index := c.findPreferredNode(header); index >= 0 {
+		nodeIndex = index
 	}
 	if previousIndex, isFound := c.affinity.getNode(source); isFound && previousIndex == nodeIndex {
 		return

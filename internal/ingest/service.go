@@ -66,7 +66,7 @@ type Result struct {
 	Sequence        uint64
 	DerivedSource   string            // Of a numbered batch without a stated source.
 	Position        model.LogPosition // The commit token.
-	PreferredURL    string            // Of the shard's leader, if this node had to forward the batch.
+	PreferredURL    string            // Of the shard's leader, if this node had to forward the batch. Also with an error.
 	ShouldReconnect bool              // The sender's connection should end after the response. See reconnections.
 	RejectedCount   int64
 	RejectedMessage string
@@ -223,7 +223,7 @@ func (s *Service) Write(ctx context.Context, request Request) (Result, error) {
 	}
 	rules, _ := s.options.Catalog.GetMaskers(request.Tenant) // route has returned the error.
 	if err = MaskMessages(rules.Current, &result, err); err != nil {
-		return Result{}, s.refuse(request.Tenant, request.Signal, err)
+		return Result{PreferredURL: result.PreferredURL}, s.refuse(request.Tenant, request.Signal, err)
 	}
 	if s.options.ReportAcceptance != nil {
 		s.options.ReportAcceptance(request.Tenant, request.Signal)

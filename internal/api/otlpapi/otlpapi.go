@@ -105,6 +105,9 @@ func (h *handler) storeBatch(
 		return ingest.Result{}, model.Errorf(model.CodeInvalidArgument, "the unary call has more than one message")
 	}
 	result, err := h.write(request.Context(), batch)
+	if result.PreferredURL != "" && (err == nil || model.HasCode(err, model.CodeRateLimited)) {
+		writer.Header()["X-Preferred-Node-Url"] = []string{result.PreferredURL}
+	}
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -139,9 +142,6 @@ func (h *handler) storeBatch(
 	}
 	header["X-Batch-Sequence"] = []string{strconv.FormatUint(result.Sequence, 10)}
 	header["X-Commit-Token"] = []string{model.FormatCommitToken(result.Position)}
-	if result.PreferredURL != "" {
-		header["X-Preferred-Node-Url"] = []string{result.PreferredURL}
-	}
 	if result.ShouldReconnect { // For HTTP/2, net/http sends GOAWAY instead, and finishes the open streams.
 		header["Connection"] = []string{"close"}
 	}

@@ -17,8 +17,8 @@ const (
 	maxDeferralMergeDelays, maxDeferral = 9, 9 * time.Minute
 	// maxJobPause leaves a paused merge the time to commit within catalog.ReservationLifetime.
 	maxJobPause = 2 * time.Minute
-	// The cluster catches up once more than one node in nodesPerBehindNode is behind. The others could not do all merges
-	// then, and the reads and copies of those would load the nodes that are behind.
+	// The cluster catches up once more than one node in nodesPerBehindNode is behind or down, and any is behind. The others
+	// could not do all merges then, and the reads and copies of those would load the nodes that are behind.
 	nodesPerBehindNode = 3
 )
 
@@ -36,7 +36,7 @@ func (t *deferralTracker) observeNodes(ctx context.Context, nodes []*catalog.Nod
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	behindSince, now := map[model.NodeID]time.Time{}, time.Now()
-	var workerCount, behindCount int
+	var workerCount, behindCount, downCount int
 	for _, node := range nodes {
 		load := admission.GetPeerLoad(ctx, node.ID)
 		if load.WasBehind {
@@ -49,10 +49,12 @@ func (t *deferralTracker) observeNodes(ctx context.Context, nodes []*catalog.Nod
 			if workerCount++; load.IsBehind() || load.WasBehind && !t.catchingUpSince.IsZero() {
 				behindCount++
 			}
+		} else if !node.Up && !node.Draining && node.Roles&(catalog.RoleHot|catalog.RoleWarm) != 0 {
+			workerCount, downCount = workerCount+1, downCount+1
 		}
 	}
 	t.behindSince = behindSince
-	if nodesPerBehindNode*behindCount <= workerCount {
+	if behindCount == 0 || nodesPerBehindNode*(behindCount+downCount) <= workerCount {
 		t.catchingUpSince = time.Time{}
 	} else if t.catchingUpSince.IsZero() {
 		t.catchingUpSince = now

@@ -115,6 +115,18 @@ func TestMergesWaitForACatchUpWithinTheirBounds(t *testing.T) {
 	}
 }
 
+func TestNodesThatAreDownCountTowardACatchUp(t *testing.T) {
+	c := newTestCluster(t, Options{}, repeatNode(6, nodeConfig{roles: hotAndWarm})...)
+	_, setBehindNodes := c.startWithLoads()
+	c.setLiveness(c.getNode(5), false, false)
+	c.setLiveness(c.getNode(6), false, false)
+	for _, behindNodes := range [][]model.NodeID{nil, {2}, nil} {
+		if setBehindNodes(behindNodes...); c.nodes[0].planner.isCatchingUp() != (behindNodes != nil) {
+			t.Errorf("behind_nodes=%v: is_catching_up=%t", behindNodes, behindNodes == nil)
+		}
+	}
+}
+
 func TestAgeMovesWaitForACatchUpWithinTheirBound(t *testing.T) {
 	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(1)
