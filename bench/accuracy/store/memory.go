@@ -24,6 +24,9 @@ import (
 
 const memoryTenant = "accuracy"
 
+// maxBlockRowCount divides a large tenant, so that a query of one service skips most blocks.
+const maxBlockRowCount = 1 << 18
+
 // Memory is an engine in this process, and the snapshot of all its records.
 type Memory struct {
 	Engine   *investigate.Engine
@@ -46,7 +49,9 @@ func LoadMemory(input *Input) (*Memory, error) {
 				return nil, fmt.Errorf("decode batch index=%d: %w", index, err)
 			}
 			builder.AppendRecords(decodedBatch.Records, 0)
-			decodedBatch.Release()
+			if decodedBatch.Release(); builder.RowCount() >= maxBlockRowCount {
+				blocks, builder = append(blocks, builder.Snapshot().Sort()), block.NewBuilder(memoryTenant, signal)
+			}
 		}
 		if builder.RowCount() > 0 {
 			blocks = append(blocks, builder.Snapshot().Sort())

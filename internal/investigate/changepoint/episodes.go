@@ -207,8 +207,10 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 		size = max(size, (min(shift.Baseline/shift.Current, maxRatio)-1)/(s.test.MinRatio-1)/2)
 	}
 	evidence, last := float64(burstCount*(1+portable.Log(max(size, 1)))), s.series[shift.Cells.End-1]
+	youngEvidence := shift.Evidence
 	if s.test.TailRate > 0 {
-		evidence = min(evidence, s.test.TailRate*(shift.Current-shift.Baseline)*max(s.sumCells(shift.Cells).Weight-1, 0))
+		tailEvidence := s.test.TailRate * (shift.Current - shift.Baseline) * max(s.sumCells(shift.Cells).Weight-1, 0)
+		evidence, youngEvidence = min(evidence, tailEvidence), min(youngEvidence, tailEvidence)
 	}
 	if s.test.IsFailureShare && s.test.Interval.Seconds() > burstSeconds && 4*activeSeconds < 7*s.test.Interval.Seconds() {
 		// One observation can hold an outage of all requests, which is briefer by their share.
@@ -218,6 +220,9 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 	shift.CanBeBurst = evidence < shift.Evidence && shift.IsOngoing && s.test.ComputeEffect(shift.Baseline, last.GetLevel()) >= 1
 	shift.MaxEvidence = evidence
 	shift.LimitEvidence(evidence)
+	if youngEvidence > evidence && len(earlier) == 0 && episodeCount <= 1 && s.lastsUntilEnd(shift) {
+		shift.YoungEvidence = youngEvidence
+	}
 
 	if s.test.IsEpisodic { // A short history can fall between two episodes.
 		shift.LimitEvidence(MinEvidence + float64(TailIndex*portable.Log(1+size)) +
@@ -238,6 +243,14 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 		shift.LimitEvidence(MinEvidence + float64(s.test.RecurrenceEvidence*portable.Log(1+size)) +
 			float64(float64(episodeCount-1)*portable.Log(1+s.GetDuration(history).Seconds()/seconds)))
 	}
+}
+
+// lastsUntilEnd reports whether the cells after the LikelyEnd of shift are too sparse to show a better level.
+func (s *scanner) lastsUntilEnd(shift *Shift) bool {
+	end := s.FindCell(shift.Cells, shift.LikelyEnd)
+	later := s.sumCells(Interval{end, shift.Cells.End})
+	return shift.IsOngoing && (shift.LikelyEnd == 0 || later.Weight <= 0 ||
+		!s.test.hasZ(s.sumCells(Interval{shift.Cells.First, end}), later, minExaminedZ))
 }
 
 // isDailyLevel reports whether shift is too old to tell from a daily cycle, and had the same level a day earlier.

@@ -30,6 +30,9 @@ type Shift struct {
 	Evidence float64 `cbor:"12,keyasint,omitzero"`
 	// MaxEvidence is the Evidence over only a burst and a recurrence, which more records of the same cells cannot raise.
 	MaxEvidence float64 `cbor:"8,keyasint,omitzero"`
+	// YoungEvidence, if positive, is the Evidence if the shift is no burst. Only a shift that is the first of its size,
+	// and lasts until the end of the data, has one.
+	YoungEvidence float64 `cbor:"19,keyasint,omitzero"`
 	// OnsetCells has the onset with a probability of about 90%. For a ramp, they reach from its start to Cells.First.
 	OnsetCells Interval `cbor:"13,keyasint,omitzero"`
 	// IsGradual means that the level has changed over many minutes.
@@ -58,6 +61,7 @@ func (s *Shift) GetStrength() float64 {
 // SetEvidence sets the evidence of a change that is stated instead of measured, and the matching Z.
 func (s *Shift) SetEvidence(evidence float64) {
 	s.Evidence, s.MaxEvidence, s.Z, s.CanBeBurst, s.CanBeChronic = evidence, evidence, math.Sqrt(2*evidence), false, false
+	s.YoungEvidence = 0
 }
 
 // Discount keeps only the Effect and the evidence of the part of s beyond expectedLevel, which a harmless hypothesis
@@ -65,6 +69,7 @@ func (s *Shift) SetEvidence(evidence float64) {
 func (s *Shift) Discount(expectedLevel float64) {
 	if share := max((s.Current-expectedLevel)/(s.Current-s.Baseline), 0); share < 1 {
 		s.Effect, s.Z = s.Effect*share, s.Z*share
+		s.YoungEvidence = max(min(s.YoungEvidence*share, computeNormalEvidence(s.Z)), 0)
 		if s.Evidence = min(s.Evidence, s.Evidence*share, computeNormalEvidence(s.Z)); s.Effect < minEffect {
 			s.Evidence, s.MaxEvidence = min(s.Evidence, 0), 0
 		}
@@ -74,6 +79,7 @@ func (s *Shift) Discount(expectedLevel float64) {
 // LimitEvidence weighs s against a further harmless hypothesis, over which its log Bayes factor is evidence.
 func (s *Shift) LimitEvidence(evidence float64) {
 	s.Evidence, s.MaxEvidence = -portable.AddLogs(-s.Evidence, -evidence), min(s.MaxEvidence, evidence)
+	s.YoungEvidence = max(min(s.YoungEvidence, evidence), 0)
 }
 
 // PayForSearch lowers the evidence of s, which is the shift of one of seriesCount series that are equally likely to
@@ -82,6 +88,7 @@ func (s *Shift) PayForSearch(seriesCount int) {
 	if seriesCount > 1 && !s.Cells.IsEmpty() {
 		cost := portable.Log(float64(seriesCount))
 		s.Evidence, s.MaxEvidence = s.Evidence-cost, s.MaxEvidence-cost
+		s.YoungEvidence = max(s.YoungEvidence-cost, 0)
 	}
 }
 

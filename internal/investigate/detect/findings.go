@@ -411,11 +411,15 @@ func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSever
 	if d.discountLateHosts(&symptom, &shift); shift.Effect <= 0 || !d.verifyOngoing(&symptom, &shift) {
 		return false
 	}
+	if symptom.Shift = shift; symptom.isGrossAndYoung() {
+		symptom.countAsYoung(shift.YoungEvidence)
+		shift = symptom.Shift
+	}
 	if !symptom.NeedsOnset {
 		d.findings.Score = max(d.findings.Score, shift.GetStrength())
 	}
-	if symptom.Shift = shift; max(shift.Evidence, symptom.EvidenceIfTraced) < d.minTraceableEvidence && !symptom.isTooRecent() &&
-		!shift.CanBeChronic {
+	if max(shift.Evidence, symptom.EvidenceIfTraced) < d.minTraceableEvidence && !symptom.isTooRecent() &&
+		!shift.CanBeChronic && !symptom.canJoinOnset() {
 		return false
 	}
 	if !shift.IsSignificant() && !symptom.isTooRecent() && (!shift.CanBeChronic || shift.Effect < 1) && symptom.EvidenceIfTraced == 0 {

@@ -132,7 +132,9 @@ func (d *detector) examineSlowShare(spans *stratum) {
 	symptom.IsProvisional = shift.Effect == 1 &&
 		(slowShare < outageShare/2 || riseMillis/slowShare < float64(degradedRatio*shift.Baseline)+degradedMillis)
 	symptom.CanBeNewMix = d.canBeNewMix(spans, &shift)
-	shift.CanBeBurst = shift.CanBeBurst && slowShare >= 2*outageShare // A pause of one process delays fewer spans.
+	if slowShare < 2*outageShare { // A pause of one process delays as many spans.
+		shift.CanBeBurst, shift.YoungEvidence = false, 0
+	}
 	// The typical duration of the same spans can have a weaker symptom.
 	last := len(d.findings.Symptoms) - 1
 	if last >= 0 && d.findings.Symptoms[last].HasSameSeries(&symptom) && !d.findings.Symptoms[last].IsProvisional {
@@ -201,5 +203,6 @@ func (d *detector) weighDrift(spans *stratum, shift *changepoint.Shift) {
 	inverseOdds := (1/usual - 1) * portable.Exp(oddsPerDeviation*(typical.Baseline-typical.Current)/math.Sqrt(variance))
 	remainder.Discount(1 / (1 + float64(inverseOdds)))
 	shift.Evidence = min(shift.Evidence, max(remainder.Evidence, typical.Evidence))
+	shift.YoungEvidence = max(min(shift.YoungEvidence, max(remainder.YoungEvidence, typical.Evidence)), 0)
 	shift.Effect = min(shift.Effect, max(remainder.Effect, typical.Effect))
 }

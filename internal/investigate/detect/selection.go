@@ -45,6 +45,7 @@ func (f *Findings) ComputeEvidence() float64 {
 func SelectSymptoms(services []*Findings, serviceCount int) (minEvidence float64) {
 	evidence := map[*Findings]float64{}
 	services = slices.DeleteFunc(slices.Clone(services), func(service *Findings) bool { return len(service.Symptoms) == 0 })
+	weighBreadth(services)
 	for _, service := range services {
 		evidence[service] = service.ComputeEvidence()
 	}
@@ -132,7 +133,7 @@ func (s *Symptom) ComputeScore(minEvidence float64) float64 {
 	switch {
 	case s.CanBeLate:
 		return MinSuspectScore
-	case s.isTooRecent():
+	case s.isTooRecent() || s.canJoinOnset():
 		return max(score, MinSuspectScore)
 	case s.IsProvisional && s.Kind == Latency || s.IsWarning:
 		return min(score, math.Nextafter(1, 0))

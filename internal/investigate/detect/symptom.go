@@ -89,6 +89,10 @@ type Symptom struct {
 	IsProvisional bool `cbor:"39,keyasint,omitzero"`
 	// IsTooRecent marks a provisional shift that is large and going on, but still as brief as a harmless burst.
 	IsTooRecent bool `cbor:"40,keyasint,omitzero"`
+	// IsYoung marks a shift that counts although it is as brief as a harmless burst, because it is gross or broad.
+	// BurstEvidence is then the Evidence that its duration alone permits.
+	IsYoung       bool    `cbor:"100,keyasint,omitzero"`
+	BurstEvidence float64 `cbor:"101,keyasint,omitzero"`
 	// Degradation is set for the most severe failures and latency in the spans of the requests of Service.
 	Degradation *Degradation `cbor:"41,keyasint,omitzero"`
 	// NeedsOnset marks lost throughput that the time of day can account for, unless it has a visible onset.

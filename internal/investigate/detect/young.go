@@ -1,0 +1,71 @@
+package detect
+
+// A shift of a few seconds can be a burst, which limits its evidence. That limit does not apply to a young symptom: one
+// in the spans, which is gross, or which many services have since the same time.
+
+// The least sizes of a gross young symptom. Its first cell dilutes it, so they are below those of a gross change.
+const youngFailureShare, youngRejectionShare, youngLatencyRatio = outageShare / 2, outageShare, 3.0
+
+// canBeYoung reports whether only its duration keeps s from being clear.
+func (s *Symptom) canBeYoung() bool {
+	return s.IsTraceable() && !s.IsWarning && !s.IsYoung && s.Effect >= 1 && s.Evidence < ClearEvidence &&
+		s.YoungEvidence >= max(s.Evidence, ComputeMinEvidence(1))
+}
+
+// isGrossAndYoung reports whether s counts from its first seconds. One process is often slow while it starts.
+func (s *Symptom) isGrossAndYoung() bool {
+	switch {
+	case !s.canBeYoung():
+		return false
+	case s.Kind == Latency:
+		return s.Host+s.Version == "" && s.Current >= float64(youngLatencyRatio*s.Baseline)+degradedMillis
+	case s.Kind == Rejections:
+		return s.Current-s.Baseline >= youngRejectionShare
+	default:
+		return s.Current-s.Baseline >= youngFailureShare
+	}
+}
+
+// canJoinOnset reports whether s counts if enough other services begin to fail with it. Busy machines slow down many
+// services at once, so latency does not.
+func (s *Symptom) canJoinOnset() bool {
+	return s.Kind == Failures && s.Host+s.Version == "" && s.canBeYoung()
+}
+
+// countAsYoung raises the evidence of s, which the hypothesis of a burst has limited.
+func (s *Symptom) countAsYoung(evidence float64) {
+	s.IsYoung, s.BurstEvidence = true, s.Evidence
+	s.Evidence, s.MaxEvidence = evidence, max(s.MaxEvidence, evidence)
+	if s.Kind != Latency {
+		s.IsProvisional, s.IsTooRecent = false, false
+	}
+}
+
+// weighBreadth counts the recent failures of services as young, with the sum of the evidence against a burst that each
+// service with the same onset has.
+func weighBreadth(services []*Findings) {
+	var candidates []*Symptom
+	evidenceByOnsetCell := map[int]float64{}
+	for _, service := range services {
+		var clearest *Symptom
+		for index := range service.Symptoms {
+			symptom := &service.Symptoms[index]
+			if !symptom.canJoinOnset() {
+				continue
+			}
+			if candidates = append(candidates, symptom); clearest == nil || symptom.Evidence > clearest.Evidence {
+				clearest = symptom
+			}
+		}
+		if clearest != nil {
+			evidenceByOnsetCell[clearest.Cells.First] += max(clearest.Evidence, 0)
+		}
+	}
+	for _, symptom := range candidates {
+		cell := symptom.Cells.First
+		evidence := evidenceByOnsetCell[cell-1] + evidenceByOnsetCell[cell] + evidenceByOnsetCell[cell+1]
+		if evidence >= ClearEvidence {
+			symptom.countAsYoung(symptom.YoungEvidence)
+		}
+	}
+}
