@@ -102,6 +102,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		evidenceCopyStep.register(e)
 		evidencePrefetchStep.register(e)
 		suspectStep.register(e)
+		newestStep.register(e)
 		vectorStep.register(e)
 		healthStep.register(e)
 		namedStep.register(e)
@@ -188,9 +189,11 @@ func (r reader) searchRequest(ctx context.Context, request Request, plan followU
 		}
 	}
 	// The absence of a cause says nothing about health, because many steps can drop a symptom.
-	measurements, err := first.stage.measureBounds(ctx)
+	measurements, newestEnd, err := first.stage.checkVerdict(ctx)
 	if err != nil {
 		return first, err
+	} else if plan.endNanos = newestEnd; newestEnd != 0 {
+		return r.searchRequest(ctx, request, plan)
 	}
 	endStep(ctx, "bounds")
 	first.stage.removeRefutedChanges(measurements)

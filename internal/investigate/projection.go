@@ -230,7 +230,12 @@ func (p *projection) findHealthyBaseline(episode *analysis.Restriction) model.Ti
 func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searchReason, error) {
 	plans := p.planEpisodes()
 	var further furtherCauses
+	var newest newestChange
 	err := admission.CallAll(ctx, timeRead("project_coverage", p.projectCoverage),
+		timeRead("project_newest", func(ctx context.Context) (err error) {
+			newest, err = p.checkNewestCells(ctx)
+			return err
+		}),
 		timeRead("project_evidence", func(ctx context.Context) error { return p.readConfirmedEvidence(ctx, plans) }),
 		timeRead("project_health", p.measureScopeHealth),
 		timeRead("project_suspects", func(ctx context.Context) (err error) {
@@ -249,11 +254,13 @@ func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searc
 		return nil, reason, nil
 	case further.lacksBaseline:
 		return nil, reasonNoBaseline, nil
-	case len(further.plans) > 0 && !p.isLargeScope():
+	case len(further.plans)+len(newest.services) > 0 && !p.isLargeScope():
 		return nil, reasonFurtherCause, nil // A search of the whole scope ranks the causes, and costs little more.
 	}
 	p.omissions = append(p.omissions, further.omissions...)
-	result, err := p.buildProjectedAnalysis(append(plans, further.plans...)).BuildResult()
+	projected := p.buildProjectedAnalysis(append(plans, further.plans...))
+	projected.NewestChange = newest.describe()
+	result, err := projected.BuildResult()
 	if err == nil && len(result.Causes) == 0 && len(p.episodes) > 0 {
 		return nil, reasonUnconfirmed, nil
 	}

@@ -26,7 +26,7 @@ const (
 
 // screenScope chooses the windows, and reads the health of each service in scope.
 func (a *screenStage) screenScope(ctx context.Context) error {
-	end := cmp.Or(a.followUp.tickNanos, getDefaultEnd(a.snapshot.Epoch.SealedAt))
+	end := cmp.Or(a.followUp.tickNanos, a.followUp.endNanos, getDefaultEnd(a.snapshot.Epoch.SealedAt))
 	err := a.screenWindow(ctx, end, 0)
 	if err != nil || a.expiry.hasNoWindow {
 		return err

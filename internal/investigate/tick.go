@@ -30,6 +30,13 @@ func (e *Engine) AnalyzeFleet(
 	if err != nil {
 		return nil, err
 	}
+	if end == tick {
+		change, err := r.findNewestChangeOfFleet(ctx, previous)
+		if err != nil {
+			return nil, err
+		}
+		end = max(end, change.times.End)
+	}
 	endStep(ctx, "coverage")
 	found, err := r.searchRequest(ctx, Request{}, followUp{tickNanos: end})
 	if err != nil || found.stage == nil || found.stage.windows.current.End != end || found.analysis.Expiry != "" {

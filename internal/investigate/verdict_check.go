@@ -49,6 +49,25 @@ func (r reader) examineBounds(ctx context.Context, task servicesTask) ([]finding
 	})
 }
 
+// checkVerdict returns the result of measureBounds and, if the cells after a default window have a young symptom, the
+// end of a window that includes them.
+func (a *coverageStage) checkVerdict(ctx context.Context) (results []*bounds.Result, newestEndNanos int64, err error) {
+	var change newestChange
+	err = admission.CallAll(ctx, func(ctx context.Context) (err error) {
+		results, err = a.measureBounds(ctx)
+		return err
+	}, func(ctx context.Context) (err error) {
+		if a.request.Current.IsZero() && a.followUp.endNanos == 0 && !a.followUp.isStanding() {
+			change, err = a.findNewestChangeOfScope(ctx, a.windows.current.End)
+		}
+		return err
+	})
+	if change.times.End > getDefaultEnd(a.snapshot.Epoch.SealedAt) {
+		newestEndNanos = change.times.End
+	}
+	return results, newestEndNanos, err
+}
+
 // measureBounds returns the bounds.Result of each service in scope that has records, sorted by service. It reads the
 // request's own windows, whatever the screen and the index have decided.
 func (a *coverageStage) measureBounds(ctx context.Context) ([]*bounds.Result, error) {
@@ -134,6 +153,8 @@ type followUp struct {
 	firstScope    *localize.Scope
 	// tickNanos is the end of the window of a standing analysis, or 0 for the search of a request.
 	tickNanos int64
+	// endNanos, if not 0, is the end of the default window of a request whose newest cells have a young symptom.
+	endNanos int64
 }
 
 // isStanding reports whether the search is that of a tick, so that any of its causes can be the first of a projection.
@@ -142,6 +163,7 @@ func (f *followUp) isStanding() bool { return f.tickNanos != 0 }
 // planFollowUp returns a followUp, and whether it can find a cause that the detection of a has not.
 func (a *coverageStage) planFollowUp(results []*bounds.Result) (_ followUp, isUseful bool) {
 	next := followUp{changes: map[string][]bounds.Change{}, readsHistory: a.hasUnreadHistory, tickNanos: a.followUp.tickNanos}
+	next.endNanos = a.followUp.endNanos
 	for _, result := range results {
 		for _, change := range result.Changes {
 			next.changes[result.Service] = result.Changes

@@ -1,5 +1,10 @@
 package detect
 
+import (
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
 // A shift of a few seconds can be a burst, which limits its evidence. That limit does not apply to a young symptom: one
 // in the spans, which is gross, or which many services have since the same time.
 
@@ -68,4 +73,30 @@ func weighBreadth(services []*Findings) {
 			symptom.countAsYoung(symptom.YoungEvidence)
 		}
 	}
+}
+
+// HasRecentRise reports whether the last few current cells of the requests or the calls of rollups are so much worse
+// than the baseline that the operations can have a young symptom. It needs only summary.Spans.
+func HasRecentRise(timeline *changepoint.Timeline, rollups *summary.Summary) bool {
+	for _, cells := range [...][]summary.SpanCell{rollups.Requests, rollups.Calls} {
+		before := summary.SumSpanCells(cells[:timeline.CurrentStart])
+		var after summary.SpanCell
+		for cell := len(cells) - 1; cell >= timeline.CurrentStart && before.Count > 0; cell-- {
+			if after.Add(&cells[cell]); after.Count > 0 && isWorse(&before, &after) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func isWorse(before, after *summary.SpanCell) bool {
+	const minAddedCount = 3
+	scale := float64(after.Count) / float64(before.Count)
+	hasRisen := func(getSum spanSum, ratio, floor float64) bool {
+		return float64(getSum(after)) >= float64(ratio*scale*float64(getSum(before)))+floor
+	}
+	return hasRisen(getFailureCount, shareRatio, minAddedCount) || hasRisen(getRejectionCount, shareRatio, minAddedCount) ||
+		after.Count >= minAddedCount &&
+			hasRisen(getDurationMicros, latencyRatio, float64(1000*degradedMillis/2*float64(after.Count)))
 }

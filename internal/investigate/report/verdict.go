@@ -39,6 +39,8 @@ type Analysis struct {
 	NamedServices []string
 	// Expiry, if not empty, is the omission that names the signals that have expired in a requested window.
 	Expiry string
+	// NewestChange, if not empty, is the omission that states degradation since SearchedThroughNanos.
+	NewestChange string
 	// SearchedThroughNanos is the tick of the standing analysis that the result is a projection of, or 0.
 	SearchedThroughNanos int64
 }
@@ -47,8 +49,10 @@ type Analysis struct {
 func (a *Analysis) BuildResult() (*Result, error) {
 	a = new(*a) // The caller can build it again.
 	a.Unexplained, a.Omissions, a.Notes = slices.Clone(a.Unexplained), slices.Clone(a.Omissions), slices.Clone(a.Notes)
-	if a.Expiry != "" {
-		a.Omissions = slices.Insert(a.Omissions, 0, a.Expiry)
+	for _, omission := range [...]string{a.Expiry, a.NewestChange} {
+		if omission != "" {
+			a.Omissions = slices.Insert(a.Omissions, 0, omission)
+		}
 	}
 	a.addUntestedServices()
 	a.addUndecidedChanges()
@@ -185,6 +189,9 @@ func IsLate(entry *coverage.Coverage, endNanos int64) bool {
 
 // findInconclusiveReason returns the reason, other than coverage, for which the absence of a cause proves nothing, or "".
 func (a *Analysis) findInconclusiveReason() string {
+	if a.NewestChange != "" {
+		return a.NewestChange
+	}
 	if len(a.Unexplained) > 0 {
 		text := describeSymptom(a.Unexplained[0]) + describeEnd(a.Scope, a.Unexplained[0]) + "."
 		reason := "No cause has enough evidence in the covered data."
