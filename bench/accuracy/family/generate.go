@@ -190,6 +190,16 @@ func (s *Scenario) buildRequest(end time.Time) client.InvestigationRequest {
 			Start: subtractSeconds(end, min(s.Duration, length*s.DrawUniform(2, 4))), End: request.Current.Start,
 		}
 	}
+	if s.current != (sim.Interval{}) {
+		convert := func(times sim.Interval) client.Window {
+			return client.Window{
+				Start: subtractSeconds(end, s.Duration-times.Start),
+				End:   subtractSeconds(end, s.Duration-times.End),
+			}
+		}
+		request.Current, request.Baseline = convert(s.current), convert(s.baseline)
+		request.Current.End = request.Current.End.Truncate(10 * time.Second)
+	}
 	convention := "none"
 	if s.Telemetry.Metrics != nil {
 		convention = fmt.Sprintf("%s/%gs", s.Telemetry.Metrics.Convention, s.Telemetry.ExportInterval)

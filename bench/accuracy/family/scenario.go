@@ -36,6 +36,9 @@ type Scenario struct {
 	HasWindows bool
 	Symptom    client.NamedSymptom
 
+	// current and baseline, if not zero, are the windows of the request.
+	current, baseline sim.Interval
+
 	isRejected, isGradual bool
 	// addedGraphRate, if positive, is the median requests per second of the added healthy call graphs.
 	addedGraphRate float64

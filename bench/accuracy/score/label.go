@@ -31,6 +31,8 @@ type Expected struct {
 	Triggers  []string `json:"triggers,omitempty"` // A part of Cause.Text.
 	// HasNoTrigger means that the cause must not have a trigger that is more likely than not.
 	HasNoTrigger bool `json:"no_trigger,omitempty"`
+	// ExcludedTexts must each be absent from Cause.Text.
+	ExcludedTexts []string `json:"excluded_texts,omitempty"`
 	// AllValues must each be the value of an attribute.
 	AllValues []string `json:"all_values,omitempty"`
 	// IsServiceOnly means that no attribute counts as a location, as in the public data sets.
@@ -96,7 +98,8 @@ func (e Expected) MatchesMechanism(cause Cause) bool {
 
 // MatchesTrigger reports whether cause has the mechanism, and also mentions the trigger.
 func (e Expected) MatchesTrigger(cause Cause) bool {
-	if e.HasNoTrigger && len(cause.Triggers) > 0 && cause.Triggers[0].Probability >= 0.5 {
+	if e.HasNoTrigger && len(cause.Triggers) > 0 && cause.Triggers[0].Probability >= 0.5 ||
+		slices.ContainsFunc(e.ExcludedTexts, func(text string) bool { return strings.Contains(cause.Text, text) }) {
 		return false
 	}
 	return e.MatchesMechanism(cause) && (len(e.Triggers) == 0 ||

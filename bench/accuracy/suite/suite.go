@@ -73,7 +73,7 @@ func List(options Options) (cases []Case, _ error) {
 var Names = []string{
 	"families", "triggers", "null", "named", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
 	"shortened", "injected", "loadgen", "cluster", "sources", "heldout-faults", "heldout-triggers", "heldout-null",
-	"young", "young-fleet", "quiet",
+	"timing", "young", "young-fleet", "quiet",
 }
 
 func (o Options) listSuite(name string) ([]Case, error) {
@@ -108,6 +108,8 @@ func (o Options) listSuite(name string) ([]Case, error) {
 		return o.listReplays(5*time.Second, o.Age)
 	case "young":
 		return o.listGenerated(family.ListYoung(o.Age.Seconds())), nil
+	case "timing":
+		return o.listGenerated(family.Timing), nil
 	case "quiet":
 		return o.listGenerated(family.Quiet), nil
 	case "injected":
