@@ -41,6 +41,7 @@ func main() {
 	flag.IntVar(&o.AddedServiceCount, "added-services", 0, "add this many healthy services to each generated case")
 	flag.DurationVar(&o.Age, "age", 15*time.Second, "time from the onset to the request in the suites young and young-fleet")
 	flag.DurationVar(&o.tickDuration, "ticks", 0, "count the episodes of all ticks in this last part of each case")
+	flag.BoolVar(&o.OmitsAnalysis, "no-analysis", false, "search without a standing analysis, as in a small tenant")
 	flag.StringVar(&o.DataDirectory, "data", "", "directory of the recordings")
 	flag.StringVar(&o.caseID, "case", "", "print the label and the report of the case with this ID")
 	flag.StringVar(&o.url, "url", "", "URL of a cluster without API keys; default: run the engine in this process")

@@ -162,6 +162,9 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 	}
 	e.searchReasons.WithLabelValues(string(reason)).Inc()
 	found, err := r.searchRequest(ctx, request, followUp{})
+	if err == nil {
+		found, err = r.searchEarlierOnset(ctx, request, found)
+	}
 	return found.result, err
 }
 

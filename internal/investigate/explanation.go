@@ -80,6 +80,7 @@ func (a *explanationStage) explainIncidents(
 	if a.request.Current.IsZero() {
 		sinceNanos = a.windows.current.End - minute
 	}
+	explain.MoveEndedLast(a.scope, incidents)
 	causes, doubtful := explain.SelectCauses(a.scope, incidents, sinceNanos)
 	causes = slices.DeleteFunc(causes, func(cause *attribution.Diagnosis) bool {
 		isUndecided := cause.CanBeNewMix() && cause.Rollout == nil && cause.Separator == nil && len(cause.Triggers) == 0

@@ -43,7 +43,7 @@ func TestABurstThatALargeFleetAlwaysHasIsOnlyAGap(t *testing.T) {
 		service, expected string
 		slowMillis        float64
 	}{
-		{"", report.VerdictNoAnomaly, 80}, {"", report.VerdictInconclusive, 400}, {"payments", report.VerdictCauseFound, 80},
+		{"", report.VerdictNoAnomaly, 80}, {"", report.VerdictCauseFound, 400}, {"payments", report.VerdictCauseFound, 80},
 	} {
 		data := newTelemetry()
 		data.addHealthyServices(1000, -60)

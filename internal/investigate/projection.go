@@ -324,8 +324,7 @@ func (p *projection) selectConfirmedPlans(plans []*report.CausePlan) (confirmed 
 			continue
 		}
 		if p.findHealthyBaseline(episode) != p.windows.baseline {
-			p.notes = append(p.notes, fmt.Sprintf("The fault of %s began before the end of the baseline, so it is "+
-				"compared with the time before its onset.", episode.Diagnosis.Service))
+			p.notes = append(p.notes, describeFaultInBaseline(episode.Diagnosis.Service))
 		}
 		confirmed = append(confirmed, plan)
 	}

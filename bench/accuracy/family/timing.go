@@ -58,7 +58,7 @@ func planWindowAfterOnset(s *Scenario) {
 func planChangeAfterOnset(s *Scenario) {
 	service, at := s.DrawServer(), s.Onset+s.DrawLogUniform(12, 150)
 	s.Inject(service, s.GetStep, s.DrawHarm(service), nil)
-	s.Require(s.GetVisibleRate(service)*(at-s.Onset) >= 40)
+	s.Require(s.GetVisibleRate(service)*(at-s.Onset) >= 40 && (s.HasTraces() || at-s.Onset > 2*s.Telemetry.ExportInterval))
 	s.Describe("change=%+.0fs", at-s.Onset)
 	expected := s.Expect(service.Name, "service")
 	if s.DrawBool(0.5) {

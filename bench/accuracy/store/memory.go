@@ -102,7 +102,9 @@ func (i *Input) getCoverage(
 // RunAnalyzer gives the snapshot the record that it would have in a cluster, which is one tick old. It runs only as
 // many of the earlier ticks as cover window, up to a few.
 func (m *Memory) RunAnalyzer(ctx context.Context, window client.Window) error {
-	if m.input.BatchInterval > 0 {
+	if m.input.OmitsAnalysis {
+		return nil
+	} else if m.input.BatchInterval > 0 {
 		return m.runLiveTick(ctx)
 	}
 	const recordAge, tickSpacing, maxEarlierTickCount = 10 * time.Second, 4 * time.Minute, 3

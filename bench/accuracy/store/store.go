@@ -34,4 +34,6 @@ type Input struct {
 	// BatchInterval, if positive, is the time for which senders hold their records. The ticks of the standing analysis
 	// then see only the batches that have arrived, and follow the schedule of a cluster.
 	BatchInterval time.Duration
+	// OmitsAnalysis leaves a Memory without a standing analysis, as a cluster does a tenant with few services.
+	OmitsAnalysis bool
 }

@@ -28,7 +28,8 @@ type Options struct {
 	// AddedServiceCount is the number of healthy services beside those of each generated case.
 	AddedServiceCount int
 	// Age is the time from the onset to the request in the suites of young faults.
-	Age time.Duration
+	Age           time.Duration
+	OmitsAnalysis bool // See store.Input.
 	// IsLive makes generated data end when it is loaded, as a cluster needs, instead of at a fixed time.
 	IsLive bool
 }
@@ -62,11 +63,25 @@ func List(options Options) (cases []Case, _ error) {
 		}
 		for _, c := range suiteCases {
 			if c.Suite, c.ID = name, path.Join(name, c.Family, c.ID); pattern.MatchString(c.Family) {
+				c.Load, c.LoadOriginal = options.configureLoader(c.Load), options.configureLoader(c.LoadOriginal)
 				cases = append(cases, c)
 			}
 		}
 	}
 	return cases, nil
+}
+
+func (o Options) configureLoader(load Loader) Loader {
+	if load == nil || !o.OmitsAnalysis {
+		return load
+	}
+	return func() (*store.Input, score.Label, error) {
+		input, label, err := load()
+		if err == nil {
+			input.OmitsAnalysis = true
+		}
+		return input, label, err
+	}
 }
 
 // Names has the name of each suite.

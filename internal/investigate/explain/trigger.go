@@ -144,7 +144,8 @@ func (i *Incident) chooseTriggers(scope *localize.Scope) {
 		change := &scope.Changes[index]
 		if best.Kind == attribution.KindRelease {
 			if best.Triggers == nil && change.Kind == semconv.ChangeRelease && slices.Contains(change.Services, best.Service) &&
-				len(change.Records) > 0 && change.MentionsVersion(best.GetVersion()) {
+				len(change.Records) > 0 && change.MentionsVersion(best.GetVersion()) &&
+				change.Times.Start < scope.GetOnset(best.GetSymptom()).End+maxDelay { // A rollback names it too.
 				best.Triggers = []*attribution.Trigger{
 					{Change: change, Service: best.Service, Probability: 1, SharedTerm: best.GetVersion()},
 				}

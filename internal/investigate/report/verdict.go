@@ -89,7 +89,8 @@ func (a *Analysis) BuildResult() (*Result, error) {
 	if len(result.Causes) == 0 {
 		a.Notes = append(a.Notes, a.describeBaselineReleases()...)
 	}
-	scope, reason := a.summarizeCoverage(), a.findInconclusiveReason()
+	scope := a.summarizeCoverage()
+	reason := cmp.Or(a.findInconclusiveReason(), a.findUncoveredRecovery(scope.coveredThrough))
 	result.Verdict, result.Summary = a.selectVerdict(result, scope, causeSentence, reason)
 	if result.Verdict == VerdictNoAnomaly {
 		result.Summary += a.describeLimits()
@@ -142,8 +143,8 @@ func (a *Analysis) listGaps(coverageGaps []string) []string {
 
 func (a *Analysis) listObservations(undecidedReleases []Event) []Event {
 	events := append([]Event{}, undecidedReleases...)
-	for _, symptom := range a.Ended {
-		events = append(events, newEvent(a.Scope, symptom))
+	for _, group := range a.groupEndedSymptoms() {
+		events = append(events, a.describeEndedGroup(group))
 	}
 	for _, name := range a.Scope.ListExamined() {
 		service := a.Scope.Services[name]
@@ -173,7 +174,7 @@ func (a *Analysis) selectVerdict(
 		return VerdictInconclusive, fmt.Sprintf(
 			"No degradation was found, but signals in scope have not covered the window: %s. Run again once they have.", scope.describeWaiting())
 	case len(a.Ended) > 0:
-		return VerdictNoAnomaly, a.describeHealthyScope(scope) + " Earlier, " + newEvent(a.Scope, a.Ended[0]).Summary
+		return VerdictNoAnomaly, a.describeHealthyScope(scope) + " Earlier, " + a.describeEndedGroup(a.groupEndedSymptoms()[0]).Summary
 	default:
 		return VerdictNoAnomaly, a.describeHealthyScope(scope)
 	}
