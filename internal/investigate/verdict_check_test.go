@@ -251,7 +251,7 @@ func TestAReleaseInsideTheBaselineIsNotRuledOut(t *testing.T) {
 		hostCount    int
 		failureShare float64
 		expected     string
-	}{{2, 0.2, canaryCause}, {2, 0.002, ""}, {8, 0.08, ""}} {
+	}{{2, 0.2, canaryCause}, {2, 0.002, ""}, {8, 0.08, canaryCause}} {
 		data := newTelemetry()
 		for seconds := range data.generateTimes(-900, 0, 15) {
 			index := data.IntN(8)

@@ -21,13 +21,12 @@ func newTimingFamily(name string, plan func(*Scenario)) Family {
 	return Family{Name: name, Plan: plan, History: Range{2400, sim.Hour}, Age: Range{300, 720}}
 }
 
-// injectAbruptFault harms a server or a dependency from the onset on, and returns the service.
-func (s *Scenario) injectAbruptFault() *sim.Service {
+// injectAbruptFault harms a server or a dependency from the onset on.
+func (s *Scenario) injectAbruptFault() {
 	service := s.DrawRole(sim.RoleServer, sim.RoleDatabase)
 	s.Inject(service, s.GetStep, s.DrawHarm(service), nil)
 	s.Expect(service.Name)
 	s.MinAffectedCount *= 4 // The current window has only a part of them.
-	return service
 }
 
 // setWindows requests the time from start on, and the baseline of the given length that ends at baselineEnd.
