@@ -77,7 +77,10 @@ func run(ctx context.Context, o options) (err error) {
 	if o.caseID != "" {
 		encoder := json.NewEncoder(os.Stdout)
 		encoder.SetIndent("", " ")
-		return encoder.Encode(results[0])
+		for _, result := range results {
+			err = cmp.Or(err, encoder.Encode(result))
+		}
+		return err
 	}
 	var errs []error
 	if o.outputPath != "" {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,7 @@ type tenant interface {
 
 // runCases scores cases on the cluster at url or, if that is empty, in this process.
 func runCases(ctx context.Context, cases []suite.Case, url string, workerCount int) ([]score.Result, error) {
-	results := make([]score.Result, len(cases))
+	results := make([][]score.Result, len(cases))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(workerCount, 1))
 	for index, c := range cases {
@@ -36,17 +37,21 @@ func runCases(ctx context.Context, cases []suite.Case, url string, workerCount i
 			return nil
 		})
 	}
-	return results, group.Wait()
+	err := group.Wait()
+	return slices.Concat(results...), err
 }
 
-func runCase(ctx context.Context, c suite.Case, url string) (score.Result, error) {
+func runCase(ctx context.Context, c suite.Case, url string) ([]score.Result, error) {
+	if c.LoadQuestions != nil {
+		return runQuestions(ctx, c, url)
+	}
 	result, err := runInvestigation(ctx, c.Load, url)
 	result.ID, result.Suite, result.Family = c.ID, c.Suite, c.Family
 	if c.IsHeldOut {
 		result.Label, result.Report = score.Label{}, nil
 	}
 	if err != nil || c.LoadOriginal == nil {
-		return result, err
+		return []score.Result{result}, err
 	}
 	original, err := runInvestigation(ctx, c.LoadOriginal, url)
 	before, after := original.Grade, result.Grade
@@ -54,7 +59,27 @@ func runCase(ctx context.Context, c suite.Case, url string) (score.Result, error
 		score.Changed: before.HasCause != after.HasCause || before.HasLocation != after.HasLocation ||
 			before.HasMechanism != after.HasMechanism,
 	}}
-	return result, err
+	return []score.Result{result}, err
+}
+
+// runQuestions returns a result for each question of c, whose ID ends with the index of that.
+func runQuestions(ctx context.Context, c suite.Case, url string) (results []score.Result, _ error) {
+	input, questions, err := c.LoadQuestions()
+	if err != nil {
+		return nil, err
+	}
+	err = useTenant(ctx, input, url, func(target tenant) error {
+		for index, question := range questions {
+			result, err := gradeQuestion(ctx, target, question)
+			if err != nil {
+				return err
+			}
+			result.ID, result.Suite, result.Family = fmt.Sprint(c.ID, "#", index), c.Suite, c.Family
+			results = append(results, result)
+		}
+		return nil
+	})
+	return results, err
 }
 
 func runInvestigation(ctx context.Context, load suite.Loader, url string) (result score.Result, _ error) {
@@ -62,6 +87,15 @@ func runInvestigation(ctx context.Context, load suite.Loader, url string) (resul
 	if err != nil {
 		return result, err
 	}
+	err = useTenant(ctx, input, url, func(target tenant) (err error) {
+		result, err = gradeQuestion(ctx, target, suite.Question{Request: input.Request, Label: label})
+		return err
+	})
+	return result, err
+}
+
+// useTenant calls use with a tenant that has input, on the cluster at url or, if that is empty, in this process.
+func useTenant(ctx context.Context, input *store.Input, url string, use func(tenant) error) (err error) {
 	var target tenant
 	if url == "" {
 		var memory *store.Memory
@@ -76,10 +110,14 @@ func runInvestigation(ctx context.Context, load suite.Loader, url string) (resul
 		}
 	}
 	if err != nil {
-		return result, err
+		return err
 	}
+	return use(target)
+}
+
+func gradeQuestion(ctx context.Context, target tenant, question suite.Question) (result score.Result, err error) {
 	start := time.Now()
-	if result.Report, err = target.Investigate(ctx, input.Request); err != nil {
+	if result.Report, err = target.Investigate(ctx, question.Request); err != nil {
 		return result, err
 	}
 	result.Seconds = time.Since(start).Seconds()
@@ -87,7 +125,7 @@ func runInvestigation(ctx context.Context, load suite.Loader, url string) (resul
 	if err := json.Unmarshal(result.Report, &answer); err != nil {
 		return result, err
 	}
-	result.Label, result.Grade = label, label.GradeAnswer(answer)
+	result.Label, result.Grade = question.Label, question.Label.GradeAnswer(answer)
 	result.Label.Truth = nil // It has every request.
 	if err := verifyEvidence(ctx, target, result.Report); err != nil {
 		result.EvidenceError = err.Error()

@@ -105,7 +105,9 @@ func (a componentStage) listAgents(senders []sender, includesOthers bool) []stri
 }
 
 func (a componentStage) examineComponent(ctx context.Context, incident *explain.Incident) error {
-	if incident.CanBeOfAllCalls() {
+	if best := incident.Mechanisms[0]; best.Shared != nil && best.Signs != nil {
+		return nil // They are those of the record.
+	} else if incident.CanBeOfAllCalls() {
 		signs, err := a.findNetworkService(ctx, []*explain.Incident{incident}, true)
 		if signs != nil {
 			incident.SetNetworkService(a.scope, signs)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/outage"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 )
@@ -29,7 +30,8 @@ func (a *detectionStage) selectDetailedServices() []string {
 		return a.scope.Services[name].Score
 	}
 	names := a.scope.SelectServices(func(service *detect.Findings) bool {
-		return service.Score >= detect.MinSuspectScore || isRequested(service.Service)
+		isSuspect := service.Score >= detect.MinSuspectScore && !a.outage.IsRepresented(service.Service)
+		return isSuspect || isRequested(service.Service)
 	})
 	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(getScore(right), getScore(left)) })
 	if len(names) > maxDetailedServices && getScore(names[maxDetailedServices]) >= 1 {
@@ -49,6 +51,9 @@ func (a *detectionStage) examineScope(ctx context.Context) error {
 	baselineEnd, err := a.scoreServices(ctx)
 	if err != nil {
 		return err
+	}
+	if len(a.scope.Services) > smallScopeSize {
+		a.outage = outage.Divide(a.scope)
 	}
 	task := a.planDetails(a.selectDetailedServices())
 	for service := range a.scope.IterateNotable() {

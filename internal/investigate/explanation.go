@@ -15,13 +15,16 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
+// maxLocatedCount exceeds maxCandidates, which applies only to the incidents that no wide fault explains.
+const maxLocatedCount = 4 * maxCandidates
+
 // locateIncidents divides the symptoms into incidents. If no trace decides the first one, it compares instances.
 func (a *explanationStage) locateIncidents(
 	ctx context.Context,
 	callPaths []*localize.CallPath,
 ) ([]*explain.Incident, error) {
 	a.scope.ConfirmSilences(callPaths)
-	incidents := explain.Locate(a.scope, callPaths, nil, maxCandidates+1)
+	incidents := explain.Locate(a.scope, callPaths, nil, maxLocatedCount)
 	if len(incidents) == 0 || incidents[0].ListUntracedRivals() == nil {
 		return incidents, nil
 	}
@@ -37,15 +40,20 @@ func (a *explanationStage) locateIncidents(
 			isConfined[separator.Service] = isConfined[separator.Service] || separator.IsResource
 		}
 	}
-	return explain.Locate(a.scope, callPaths, isConfined, maxCandidates+1), err
+	return explain.Locate(a.scope, callPaths, isConfined, maxLocatedCount), err
 }
 
 // explainIncidents returns the causes among incidents, the most likely first.
 func (a *explanationStage) explainIncidents(
 	ctx context.Context, incidents []*explain.Incident,
 ) ([]*attribution.Diagnosis, error) {
+	shared := &sharedFaultStage{contrastStage: a.contrasts, outage: a.outage}
+	incidents, err := shared.subtractWideFault(ctx, explain.AbsorbVictims(a.scope, incidents))
+	if err != nil {
+		return nil, err
+	}
 	hasMore := len(incidents) > maxCandidates && !incidents[maxCandidates].IsProvisional()
-	incidents, err := a.selectExaminedIncidents(ctx, incidents[:min(len(incidents), maxCandidates)])
+	incidents, err = a.selectExaminedIncidents(ctx, incidents[:min(len(incidents), maxCandidates)])
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +64,6 @@ func (a *explanationStage) explainIncidents(
 	if err != nil {
 		return nil, err
 	}
-	shared := &sharedFaultStage{contrastStage: a.contrasts}
 	// Each of these steps sets its own fields, and reads none that another sets.
 	steps := [...]func(context.Context, []*explain.Incident) error{
 		(&changeStage{a.screenStage}).loadChanges, a.contrastReleases, a.findLoads, shared.findFaults,
@@ -68,7 +75,7 @@ func (a *explanationStage) explainIncidents(
 	}
 	explain.InheritLoads(a.scope, incidents)
 	explain.ChooseMechanisms(a.scope, incidents)
-	incidents = explain.MergeSharedFault(a.scope, incidents, shared.symptom, shared.faults)
+	incidents = explain.MergeSharedFault(a.scope, incidents, shared.symptom, shared.faults, shared.known)
 	if incidents, err = (componentStage{a.screenStage}).examineComponents(ctx, incidents); err != nil {
 		return nil, err
 	}
@@ -97,6 +104,14 @@ func (a *explanationStage) explainIncidents(
 		a.notes = append(a.notes, report.DescribeCandidates(doubtful))
 	}
 	a.addUnexplainedSymptoms(causes)
+	if count := a.outage.AssignVictims(a.scope, causes, !a.request.Current.IsZero()); count > 0 {
+		a.omissions = append(a.omissions, fmt.Sprintf(
+			"%d further services are degraded like those that were examined. A request about each would decide.", count))
+	}
+	for _, cause := range causes {
+		cause.CountDegradedServices()
+		cause.LinkVictims(a.scope, cause.FindDatingSymptom())
+	}
 	return causes[:min(len(causes), maxCauses)], err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/explain"
 	"github.com/epochstore/epochstore/internal/investigate/infrastructure"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/outage"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/semconv"
 )
@@ -20,22 +21,68 @@ import (
 // sharedFaultStage compares the records of several services.
 type sharedFaultStage struct {
 	*contrastStage
+	outage *outage.Division
 	// faults are the nodes, zones and the like that can have degraded several services during symptom.
 	faults  []*infrastructure.Fault
 	symptom *detect.Symptom
+	// known is the diagnosis of the record from which the only one of faults is taken, or nil.
+	known *attribution.Diagnosis
+}
+
+// findWideFault returns the diagnosis of a fault of the infrastructure that the record has during most of symptom, or
+// nil. In a small scope, such a fault looks like one of a callee or of a host.
+func (a *sharedFaultStage) findWideFault(symptom *detect.Symptom) *attribution.Diagnosis {
+	if a.record == nil || a.isFleetWide {
+		return nil
+	}
+	times := a.scope.Timeline.GetTimes(symptom.Cells)
+	for _, episode := range a.record.Episodes {
+		faultTimes := episode.Times
+		if !episode.HasEnded {
+			faultTimes.End = max(faultTimes.End, times.End)
+		}
+		overlap := faultTimes.Intersect(times)
+		if fault := episode.Diagnosis.Shared; fault != nil && fault.IsWide &&
+			2*(overlap.End-overlap.Start) >= times.End-times.Start {
+			return episode.Diagnosis
+		}
+	}
+	return nil
+}
+
+// subtractWideFault searches for a fault of the infrastructure before incidents are examined, if many of them are in
+// calls. It returns them without most of those that a wide one explains, which then take no reads and no candidate.
+func (a *sharedFaultStage) subtractWideFault(
+	ctx context.Context, incidents []*explain.Incident,
+) ([]*explain.Incident, error) {
+	const minCallCount = 8
+	isOfOwnCause := func(incident *explain.Incident) bool { return !incident.IsInCalls() || incident.IsProvisional() }
+	if len(slices.DeleteFunc(slices.Clone(incidents), isOfOwnCause)) < minCallCount {
+		return incidents, nil
+	}
+	err := a.findFaults(ctx, incidents)
+	if len(a.faults) == 0 || !a.faults[0].IsWide {
+		a.faults, a.known = nil, nil // The contrasts select the parts of a narrower fault.
+		return incidents, err
+	}
+	return explain.AbsorbWideFault(a.scope, incidents, a.symptom, a.faults[0]), err
 }
 
 func (a *sharedFaultStage) findFaults(ctx context.Context, incidents []*explain.Incident) (err error) {
 	symptoms := listRequestSymptoms(incidents)
-	if len(symptoms) == 0 {
+	if len(symptoms) == 0 || len(a.faults) > 0 {
 		return nil
 	}
 	parts := listPossibleParts(incidents, symptoms[0])
-	if !canBeShared(parts, false) {
+	if a.known = a.findWideFault(symptoms[0]); a.known != nil {
+		a.symptom, a.faults = symptoms[0], []*infrastructure.Fault{a.known.Shared}
+		return nil
+	} else if !canBeShared(parts, false) {
 		return nil
 	}
 	if a.symptom = symptoms[0]; a.symptom.Signal == model.Traces {
 		a.faults, err = a.compareSpans(ctx, parts, a.symptom)
+		a.faults = a.outage.WeighBreadth(a.scope, a.faults)
 	} else {
 		a.faults, err = a.compareMetrics(ctx, symptoms)
 	}

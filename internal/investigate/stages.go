@@ -5,6 +5,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/outage"
 )
 
 // An investigation runs in stages on its coordinator. A stage embeds its inputs, which are the results of earlier
@@ -84,6 +85,8 @@ type detectionStage struct {
 
 	// tenantStart, if not zero, is the time of a record of the tenant that precedes all those of the scope.
 	tenantStart int64
+	// outage has the services that need no details, because others with the same origin have them.
+	outage *outage.Division
 }
 
 // verificationStage weighs symptoms against the harmless hypotheses that only raw records can tell.

@@ -113,7 +113,8 @@ func (p *projection) hasCause(plan *report.CausePlan, others []*report.CausePlan
 	diagnosis := plan.GetDiagnosis()
 	return p.isMember(diagnosis.GetSymptom().Service) ||
 		slices.ContainsFunc(p.episodes, func(episode *analysis.Restriction) bool {
-			return episode.Diagnosis.Service == diagnosis.Service
+			return episode.Diagnosis.Service == diagnosis.Service ||
+				diagnosis.Shared != nil && episode.Diagnosis.Shared == diagnosis.Shared
 		}) ||
 		slices.ContainsFunc(others, func(other *report.CausePlan) bool {
 			return other.GetDiagnosis().Service == diagnosis.Service

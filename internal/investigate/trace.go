@@ -59,9 +59,30 @@ func (a *traceStage) traceSymptoms(ctx context.Context) ([]*localize.CallPath, e
 	callPaths = append(callPaths, whole...)
 	untracedGroups := a.scope.GroupUntracedSymptoms(groups[:min(len(groups), maxSampleCount)], callPaths, traceSampleSize)
 	ownCallPaths, err := a.traceGroups(ctx, untracedGroups[:min(len(untracedGroups), maxSampleCount)])
-	callPaths, unreached := a.scope.RemoveUnreachedNamespaces(append(callPaths, ownCallPaths...))
+	if err != nil {
+		return nil, err
+	}
+	callPaths = append(callPaths, ownCallPaths...)
+	releasePaths, err := a.traceHiddenReleases(ctx, callPaths)
+	callPaths, unreached := a.scope.RemoveUnreachedNamespaces(append(callPaths, releasePaths...))
 	a.refuted = append(a.refuted, unreached...)
 	return callPaths, err
+}
+
+// traceHiddenReleases returns the own failures of new versions in services whose other failures have callPaths.
+func (a *traceStage) traceHiddenReleases(
+	ctx context.Context, callPaths []*localize.CallPath,
+) ([]*localize.CallPath, error) {
+	groups := a.scope.GroupHiddenReleases(callPaths, contrastSampleSize)
+	results := make([][]*localize.CallPath, len(groups))
+	err := admission.ForEach(ctx, len(groups), readConcurrency, func(ctx context.Context, index int) error {
+		result, err := a.traceGroup(ctx, &groups[index])
+		results[index] = slices.DeleteFunc(result.CallPaths, func(callPath *localize.CallPath) bool {
+			return !a.scope.ConfirmHiddenRelease(callPath)
+		})
+		return err
+	})
+	return slices.Concat(results...), err
 }
 
 // traceGroups reads one sample for each of groups, and adds the calls in them to the graph.

@@ -56,7 +56,11 @@ var nodeSeries = []struct {
 // DrawCluster replaces the fleet of s with 15 to 80 services that have 40 minutes of data, and 10 or 20% of their traces.
 func (s *Scenario) DrawCluster() *Cluster {
 	const duration, visitCount = 40 * sim.Minute, 250_000
-	s.Fleet = sim.DrawCluster(s.Random, int(s.DrawLogUniform(12, 66)), duration)
+	return s.drawSizedCluster(int(s.DrawLogUniform(12, 66)), duration, visitCount)
+}
+
+func (s *Scenario) drawSizedCluster(serverCount int, duration, visitCount float64) *Cluster {
+	s.Fleet = sim.DrawCluster(s.Random, serverCount, duration)
 	s.Entry, s.Telemetry = s.Services[0], drawTelemetry(s.Random, Traces|Logs|SparsePoints, duration)
 	s.Telemetry.SamplingRatio, s.Telemetry.HasClientSpans = sim.DrawElement(s.Random, 0.1, 0.2), true
 	if s.Scope != nil {

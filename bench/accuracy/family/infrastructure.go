@@ -63,8 +63,9 @@ func (c *Cluster) injectIntoPods(harm Harm, isSelected func(*sim.Instance) bool)
 	}
 }
 
-func planZoneNetwork(s *Scenario) {
-	c := s.DrawCluster()
+func planZoneNetwork(s *Scenario) { s.DrawCluster().addZoneNetworkFault() }
+
+func (c *Cluster) addZoneNetworkFault() {
 	first, extent := c.IntN(3), sim.DrawElement(c.Random, "either", "crossing", "inbound", "pair")
 	zone, other := c.Nodes[first].Zone, c.Nodes[first+1].Zone
 	c.Describe("extent=%s", extent)
@@ -244,8 +245,9 @@ func (c *Cluster) addSharedServices(isFaulty bool) (faultyIndex int) {
 	return indexes[0]
 }
 
-func planSharedService(s *Scenario) {
-	c := s.DrawCluster()
+func planSharedService(s *Scenario) { s.DrawCluster().addSharedServiceFault() }
+
+func (c *Cluster) addSharedServiceFault() {
 	service, share := sharedServices[c.addSharedServices(true)], c.DrawLogUniform(0.04, 0.4)
 	delay, failureShare := c.DrawLogUniform(0.1, 5), sim.DrawElement(c.Random, 0, 0.3, 1)
 	c.Describe("share=%.2f delay=%.1f failures=%.1f", share, delay, failureShare)

@@ -15,6 +15,9 @@ import (
 // Label is the right answer of a case. Without Causes, the case is healthy.
 type Label struct {
 	Causes []Expected `json:"causes,omitempty"`
+	// IsExhaustive means that a right answer has all of Causes, in any order, and no other cause but those of Optional.
+	IsExhaustive bool       `json:"exhaustive,omitempty"`
+	Optional     []Expected `json:"optional,omitempty"`
 	// IsAmbiguous means that the data cannot decide between Causes, or whether there is a fault at all.
 	IsAmbiguous bool `json:"ambiguous,omitempty"`
 	// IsLate means that the records of the fault have not arrived, so that an abstention is also right.

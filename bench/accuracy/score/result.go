@@ -52,16 +52,21 @@ const (
 	Abstention Measure = "inconclusive"
 	Onset      Measure = "onset"
 	Counts     Measure = "counts"
+	AllCauses  Measure = "all causes"
+	Projected  Measure = "projected"
 )
 
-var measures = []Measure{Top1, Top3, Mechanism, FalseCause, Doubt, Changed, Abstention, Onset, Counts}
+var measures = []Measure{
+	Top1, Top3, Mechanism, FalseCause, Doubt, Changed, Abstention, Onset, Counts, AllCauses, Projected,
+}
 
 func (m Measure) isDesirable() bool { return m != FalseCause && m != Changed && m != Abstention }
 
 // Answer is what the scorer reads of a report.
 type Answer struct {
-	Verdict string
-	Causes  []Cause
+	Verdict         string
+	Causes          []Cause
+	SearchedThrough string `json:"searched_through"`
 }
 
 // GradeAnswer compares answer with l.
@@ -87,6 +92,13 @@ func (l Label) GradeAnswer(answer Answer) Grade {
 		candidates = append(candidates, cause.Alternatives...)
 	}
 	switch {
+	case l.IsExhaustive:
+		permitted := Label{Causes: slices.Concat(l.Causes, l.Optional)}
+		isFalse := func(cause Cause) bool { return !permitted.matchesAny(Expected.MatchesLocation, cause) }
+		grade.Checks[AllCauses] = l.matchesAll(Expected.MatchesMechanism, causes, len(causes)) &&
+			!slices.ContainsFunc(causes, isFalse)
+		grade.Checks[Projected] = answer.SearchedThrough != ""
+		grade.HasLocation = grade.HasCause && !isFalse(causes[0])
 	case l.IsAmbiguous:
 		grade.Checks[Doubt] = grade.Probability <= maxAmbiguousProbability &&
 			l.matchesAll(Expected.MatchesMechanism, candidates, len(candidates))
@@ -120,7 +132,7 @@ func (l Label) matchesAll(matches func(Expected, Cause) bool, causes []Cause, ra
 func (g Grade) ListFailures() []Measure {
 	return slices.DeleteFunc(slices.Clone(measures), func(measure Measure) bool {
 		value, isApplicable := g.Checks[measure]
-		return !isApplicable || value == measure.isDesirable() || measure == Abstention
+		return !isApplicable || value == measure.isDesirable() || measure == Abstention || measure == Projected
 	})
 }
 

@@ -112,7 +112,7 @@ func WriteComparison(writer io.Writer, results, baseline []Result, isByFamily bo
 	table := newTable(writer)
 	fmt.Fprintln(table, "\n\tmeasure\tpairs\tbaseline\tnow\tgains\tlosses\tnet gain, points\tMcNemar p")
 	for _, g := range groupResults(results, isByFamily) {
-		for _, measure := range []Measure{Top1, Mechanism, FalseCause, Doubt, Changed} {
+		for _, measure := range []Measure{Top1, Mechanism, FalseCause, Doubt, Changed, AllCauses, Projected} {
 			var before, after, gains, losses Rate
 			for _, result := range g.results {
 				if oldValue, isPaired := baselineGrades[result.ID].Checks[measure]; isPaired {

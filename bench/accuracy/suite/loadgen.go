@@ -68,17 +68,26 @@ func generateLoad(
 		Service: simulation.DrawElement(random, "", incident.SymptomService),
 		Current: client.Window{Start: start, End: end}, Baseline: client.Window{Start: start.Add(-length), End: start},
 	}}
+	times := model.TimeRange{Start: start.Add(-length - flushDelay).UnixNano(), End: now.UnixNano()}
+	return input, label, generateBatches(fleet, times, []*loadgen.Incident{incident}, input, func(batch *loadgen.Batch) bool {
+		return !label.IsLate || batch.Signal != lateSignal || batch.Watermark <= now.Add(-lag).UnixNano() ||
+			xxh3.HashString(batch.Service)%lateDivisor != 0 && batch.Service != incident.SymptomService
+	})
+}
+
+// generateBatches adds to input the batches of times for which hasArrived is true.
+func generateBatches(
+	fleet *loadgen.Fleet, times model.TimeRange, incidents []*loadgen.Incident, input *store.Input,
+	hasArrived func(*loadgen.Batch) bool,
+) error {
 	const maxBatchBytes = 1 << 20
 	lastIndexes := map[store.Stream]int{}
-	_, err = fleet.Generate(context.Background(), loadgen.GenerateOptions{
-		Times:     model.TimeRange{Start: start.Add(-length - flushDelay).UnixNano(), End: now.UnixNano()},
-		Incidents: []*loadgen.Incident{incident}, WorkerCount: 1,
-	}, func(batch *loadgen.Batch) error {
-		stream := store.Stream{Service: batch.Service, Signal: batch.Signal}
-		if label.IsLate && batch.Signal == lateSignal && batch.Watermark > now.Add(-lag).UnixNano() &&
-			(xxh3.HashString(batch.Service)%lateDivisor == 0 || batch.Service == incident.SymptomService) {
+	options := loadgen.GenerateOptions{Times: times, Incidents: incidents, WorkerCount: 1}
+	_, err := fleet.Generate(context.Background(), options, func(batch *loadgen.Batch) error {
+		if !hasArrived(batch) {
 			return nil
 		}
+		stream := store.Stream{Service: batch.Service, Signal: batch.Signal}
 		input.Watermarks[stream] = time.Unix(0, batch.Watermark)
 		// Concatenated OTLP requests are one request, which saves round trips to a cluster.
 		index, exists := lastIndexes[stream]
@@ -89,5 +98,5 @@ func generateLoad(
 		input.Batches[index].Payload = append(input.Batches[index].Payload, batch.Payload...)
 		return nil
 	})
-	return input, label, err
+	return err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/bench/accuracy/heldout"
 	"github.com/epochstore/epochstore/bench/accuracy/score"
 	"github.com/epochstore/epochstore/bench/accuracy/store"
+	"github.com/epochstore/epochstore/client"
 	"github.com/epochstore/epochstore/internal/loadgen"
 )
 
@@ -37,11 +38,19 @@ type Options struct {
 // Loader returns the input and the label of a case. Every call returns the same.
 type Loader func() (*store.Input, score.Label, error)
 
-// Case is one investigation.
+// Question is a request and its right answer.
+type Question struct {
+	Request client.InvestigationRequest
+	Label   score.Label
+}
+
+// Case is one investigation, or several of the same records.
 type Case struct {
 	Suite, Family string
 	ID            string // SUITE/FAMILY/SEED, or SUITE/FAMILY/RECORDING.
 	Load          Loader
+	// LoadQuestions, if set, replaces Load. The input then has no Request.
+	LoadQuestions func() (*store.Input, []Question, error)
 	// LoadOriginal, if set, loads a case that must get the same answer.
 	LoadOriginal Loader
 	// IsHeldOut means that only totals may be shown. Family is then empty.
@@ -89,6 +98,7 @@ var Names = []string{
 	"families", "triggers", "null", "named", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
 	"shortened", "injected", "loadgen", "cluster", "sources", "heldout-faults", "heldout-triggers", "heldout-null",
 	"timing", "young", "young-fleet", "quiet",
+	"wide", "outages",
 }
 
 func (o Options) listSuite(name string) ([]Case, error) {
@@ -131,6 +141,10 @@ func (o Options) listSuite(name string) ([]Case, error) {
 		return o.listInjected()
 	case "loadgen":
 		return o.listLoadScenarios(slices.Concat(loadgen.FaultScenarios, loadgen.ControlScenarios), 0), nil
+	case "wide":
+		return o.listOutages(), nil
+	case "outages":
+		return o.listGenerated(family.Outages), nil
 	case "heldout-faults":
 		return o.listHeldOut(heldout.Faults), nil
 	case "heldout-triggers":

@@ -44,7 +44,8 @@ type Levels struct{ Baseline, Current float64 }
 
 // HasMember reports whether a symptom of service belongs to e.
 func (e *Episode) HasMember(service string) bool {
-	return slices.ContainsFunc(e.Diagnosis.Links, func(link localize.Link) bool { return link.Service == service })
+	return e.Diagnosis.Victims[service] != nil ||
+		slices.ContainsFunc(e.Diagnosis.Links, func(link localize.Link) bool { return link.Service == service })
 }
 
 // continues reports whether e is the same fault as earlier, an episode of the previous tick.
@@ -167,7 +168,8 @@ func trimFindings(episode *Episode) *Episode {
 	findings.Services = slices.DeleteFunc(slices.Clone(findings.Services), func(service *detect.Findings) bool {
 		return !isNamed[service.Service]
 	})
-	trimmed.Findings = &findings
+	trimmed.Findings, trimmed.Diagnosis = &findings, new(*episode.Diagnosis)
+	trimmed.Diagnosis.Victims = nil // They would need the findings of most of the fleet.
 	return &trimmed
 }
 

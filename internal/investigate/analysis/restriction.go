@@ -31,6 +31,8 @@ func (e *Episode) Restrict(scope *localize.Scope) *Restriction {
 		return isOutside(link.Symptom)
 	})
 	diagnosis.PossibleEffects = slices.DeleteFunc(slices.Clone(diagnosis.PossibleEffects), isOutside)
+	diagnosis.LinkVictims(scope, e.Diagnosis.FindDatingSymptom())
+	candidate, diagnosis.Candidate = *diagnosis.Candidate, &candidate
 	switch fault := e.Diagnosis.GetSymptom(); {
 	case len(candidate.Links) == 0:
 		calls := e.inferCallSymptom(scope)

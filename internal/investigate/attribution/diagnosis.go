@@ -71,6 +71,11 @@ type Diagnosis struct {
 	Alternatives, Releases []*Diagnosis
 	// OtherServices have the fault with the same value of Separator.
 	OtherServices []string
+	// Victims has, by service, a symptom that only the screen has shown, whose cells are of another timeline. The
+	// services that were examined for the same origin have Links instead. See package outage.
+	Victims map[string]*detect.Symptom
+	// DegradedCount is the number of services with Links or among Victims, before any restriction to a scope.
+	DegradedCount int
 	// PossibleEffects are simultaneous symptoms of services whose calls are unknown.
 	PossibleEffects []*detect.Symptom
 }

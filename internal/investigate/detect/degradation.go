@@ -13,6 +13,8 @@ type Degradation struct {
 	Requests float64 `cbor:"1,keyasint"` // Positive.
 	// Calls has, by peer name, the calls that have at least minCallShare of Requests.
 	Calls map[string]float64 `cbor:"2,keyasint,omitempty"`
+	// AllCalls is the sum over all peers.
+	AllCalls float64 `cbor:"3,keyasint,omitempty"`
 }
 
 const minCallShare = 0.15
@@ -59,7 +61,9 @@ func (d *detector) computeDegradation(symptom *Symptom) *Degradation {
 	}
 	for _, operation := range d.Summary.Operations {
 		if operation.Role == semconv.RoleOutbound {
-			degradation.Calls[operation.Peer.Name] += computeExcess(operation.Cells)
+			excess := computeExcess(operation.Cells)
+			degradation.Calls[operation.Peer.Name] += excess
+			degradation.AllCalls += excess
 		}
 	}
 	maps.DeleteFunc(degradation.Calls, func(_ string, excess float64) bool { return excess < minCallShare*degradation.Requests })

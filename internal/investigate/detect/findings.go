@@ -23,6 +23,9 @@ type Findings struct {
 	Symptoms []Symptom `cbor:"3,keyasint,omitempty"`
 	// MinScore is the score of the signs other than Symptoms. ReduceToScreening sets it.
 	MinScore float64 `cbor:"37,keyasint,omitempty"`
+	// LastRolloutNanos and HasOwnEscalation stand for Rollouts and Escalations in a result of ReduceToScreening.
+	LastRolloutNanos int64 `cbor:"38,keyasint,omitempty"`
+	HasOwnEscalation bool  `cbor:"39,keyasint,omitempty"`
 	// Observations have the Kind Traffic.
 	Observations    []Symptom      `cbor:"4,keyasint,omitempty"`
 	Peers           []summary.Peer `cbor:"5,keyasint,omitempty"`

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
@@ -14,6 +15,12 @@ func (f *Findings) ReduceToScreening() *Findings {
 		CurrentRecords: f.CurrentRecords, Rates: f.Rates, CurrentSpanRate: f.CurrentSpanRate, Extent: f.Extent,
 		HasCalls: f.HasCalls, OverflowMetrics: f.OverflowMetrics, IsConsumer: f.IsConsumer,
 		SuspectPeers: f.SuspectPeers, UnusableCounter: f.UnusableCounter,
+	}
+	if len(f.Symptoms) > 0 {
+		for _, rollout := range f.Rollouts {
+			screening.LastRolloutNanos = max(screening.LastRolloutNanos, rollout.Times.End)
+		}
+		screening.HasOwnEscalation = slices.ContainsFunc(f.Escalations, func(step Symptom) bool { return step.IsOwn })
 	}
 	if f.HasNewSeries || f.HasSuspectLimits {
 		screening.MinScore = MinSuspectScore

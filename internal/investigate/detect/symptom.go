@@ -150,6 +150,14 @@ func (s *Symptom) IsTraceable() bool {
 	return s.Signal == model.Traces && (s.Kind == Failures || s.Kind == Rejections || s.Kind == Latency)
 }
 
+// CopyWithTimesOf returns s with the cells and the onset of other, which can be of another timeline.
+func (s *Symptom) CopyWithTimesOf(other *Symptom) *Symptom {
+	moved := *s
+	moved.Shift, moved.Onset, moved.OnsetBounds, moved.BeforeOnset = other.Shift, other.Onset, other.OnsetBounds, other.BeforeOnset
+	moved.Baseline, moved.Current, moved.Effect, moved.Z, moved.Evidence = s.Baseline, s.Current, s.Effect, s.Z, s.Evidence
+	return &moved
+}
+
 // IsSilence reports whether s means that the service, or only its telemetry, has stopped.
 func (s *Symptom) IsSilence() bool { return s.Kind == Throughput && s.IsProvisional && !s.IsTooRecent }
 

@@ -94,7 +94,8 @@ func (i *Incident) lacksOwnCause() bool {
 // BlameNetworkService lets the service that has signs, which can be nil, compete as the cause of simultaneous. If it wins,
 // it returns incidents with the first of those in place of all.
 func BlameNetworkService(scope *localize.Scope, incidents, simultaneous []*Incident, signs *component.Signs) []*Incident {
-	if signs == nil {
+	// Among the many series of a service, one has usually changed by chance.
+	if signs == nil || !signs.HasLastingMessage() {
 		return incidents
 	}
 	first, fault := simultaneous[0], &infrastructure.Fault{}

@@ -92,7 +92,8 @@ func (i *Incident) measureFault(scope *localize.Scope, incidents []*Incident) Fe
 	}
 	slowCount := i.countSharedSlowdowns()
 	for _, other := range incidents {
-		if i.slowsDownWith(scope, other) { // Contention slows all of them alike.
+		// Contention slows all of them alike, and does not spare the services between two dependencies.
+		if i.slowsDownWith(scope, other) && (!i.isInDependency() || !other.isInDependency()) {
 			likeness := min(other.measureSize()/max(size, 0.01), 1)
 			if !i.canShareRequests(scope, other) {
 				likeness *= min(maxContendingCount/float64(len(scope.Services)), 1)

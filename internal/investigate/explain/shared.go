@@ -15,16 +15,18 @@ import (
 
 // MergeSharedFault lets faults, which degrade several services during symptom, compete with the mechanisms of the first
 // of incidents that they explain. If the best one wins, it returns incidents with one in place of all that it explains.
+// known, if set, is an earlier diagnosis of the only one of faults.
 func MergeSharedFault(
 	scope *localize.Scope, incidents []*Incident, symptom *detect.Symptom, faults []*infrastructure.Fault,
+	known *attribution.Diagnosis,
 ) []*Incident {
 	// Only a second clear incident tells contention from a fault of all calls, or of a label of whole services.
-	if len(faults) == 0 || !semconv.IsLocationKey(faults[0].Key) && !faults[0].HasControlGroup &&
+	if len(faults) == 0 || !semconv.IsLocationKey(faults[0].Key) && !faults[0].HasControlGroup && !faults[0].IsWide &&
 		len(slices.DeleteFunc(slices.Clone(incidents), (*Incident).IsProvisional)) < 2 {
 		return incidents
 	}
 	isExplained := func(i *Incident) bool {
-		return localize.Coincide(i.GetSymptom(), symptom) && i.canResultFrom(scope, faults[0])
+		return localize.Coincide(i.GetSymptom(), symptom) && i.canResultFrom(scope, faults[0], symptom)
 	}
 	index := slices.IndexFunc(incidents, isExplained)
 	if index < 0 {
@@ -39,6 +41,11 @@ func MergeSharedFault(
 		features[parameters.SharedServices] += min(faults[0].Evidence, maxEvidence) / evidenceScale
 		features[parameters.SeparationDeficit] += compressValue((faults[0].Evidence - fault.Evidence) / 2)
 		mechanisms = append(mechanisms, &Mechanism{Diagnosis: describeSharedFault(candidate, fault), Features: features})
+	}
+	if known != nil && known.Signs != nil {
+		if mechanisms[0].Signs = new(*known.Signs); known.Signs.Name == known.Service {
+			mechanisms[0].Service = known.Service
+		}
 	}
 	if first.addMechanisms(scope, mechanisms...); first.Mechanisms[0].Shared == nil {
 		return incidents
@@ -58,7 +65,8 @@ func getEdge(callPath *localize.CallPath) infrastructure.Edge {
 }
 
 // canResultFrom reports whether fault explains the origin of i or, if that was not compared, reaches its service.
-func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fault) bool {
+// symptom dates fault.
+func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fault, symptom *detect.Symptom) bool {
 	edge := infrastructure.Edge{Service: i.Service}
 	if len(i.CallPaths) > 0 {
 		edge = getEdge(i.CallPaths[0])
@@ -71,12 +79,18 @@ func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fa
 		best.Kind == attribution.KindAttribute && best.Separator != nil && !best.Separator.IsResource && !edge.IsCall {
 		return false
 	}
-	if slices.Contains(fault.Explained, edge) {
+	// The comparison was at the onset of the fault, so it has not seen a later step.
+	if i.GetSymptom().IsEscalation && best.Kind == attribution.KindRelease && !edge.IsCall {
+		return false
+	} else if slices.Contains(fault.Explained, edge) {
 		return true
 	}
 	if slices.Contains(fault.Unexplained, edge) ||
 		best.Kind == attribution.KindRelease && !best.IsOnlyCoincident {
 		return false
+	}
+	if i.isTypicalOf(scope, fault, symptom) {
+		return true
 	}
 	neighbours := slices.Concat(scope.Graph.ListDownstream(i.Service), scope.Graph.ListCallers(i.Service))
 	return isIsolated(scope, i.Service) ||

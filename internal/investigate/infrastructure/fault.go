@@ -22,6 +22,10 @@ type Fault struct {
 	Evidence, Gain float64
 	// HasControlGroup means that the same services are healthy on other instances.
 	HasControlGroup bool
+	// HasSeveralCallees means that most of Services have degraded calls to more than one callee.
+	HasSeveralCallees bool
+	// IsWide means that the fault degrades much of the scope, also outside the Table. FindFaults does not set it.
+	IsWide bool
 	// Services have degraded instances with Values or, without a Key, degraded calls. They are sorted.
 	Services []string
 	// Explained has the edges whose degradation it accounts for, the clearest first, and Unexplained those that need
@@ -150,14 +154,19 @@ func (e *evaluator) describeFault(x *explanation) *Fault {
 		len(fault.Values) == 1 && e.hasDegradedControlGroup(first) {
 		return nil
 	}
-	gainsByEdge := map[Edge]float64{}
+	gainsByEdge, calleeCounts := map[Edge]float64{}, map[string]int{}
 	for index, g := range e.groups {
+		if g.IsCall && gains[index] >= faultCost {
+			calleeCounts[g.Service]++
+		}
 		if gainsByEdge[g.Edge] = gains[index]; x.gains[index] > 3*gains[index]+minGain {
 			fault.Unexplained = append(fault.Unexplained, g.Edge)
 		} else if gains[index] > 0 {
 			fault.Explained = append(fault.Explained, g.Edge)
 		}
 	}
+	maps.DeleteFunc(calleeCounts, func(_ string, count int) bool { return count < 2 })
+	fault.HasSeveralCallees = 2*len(calleeCounts) > len(services)
 	slices.SortStableFunc(fault.Explained, func(left, right Edge) int {
 		return cmp.Compare(gainsByEdge[right], gainsByEdge[left])
 	})

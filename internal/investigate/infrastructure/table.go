@@ -181,12 +181,18 @@ func listTextAttributes(origin *block.Origin) map[string]string {
 }
 
 func classifyCallee(span *localize.ResolvedSpan) CalleeClass {
-	switch {
-	case span.IsEntry:
+	if span.IsEntry {
 		return 0
-	case span.Peer.Kind == semconv.PeerDatabase || span.Peer.Kind == semconv.PeerMessaging:
+	}
+	return ClassifyCallee(span.Callee, span.Peer.Kind, span.IsCalleeTraced)
+}
+
+// ClassifyCallee returns the class of the callee with name, which its callers name as a peer of kind.
+func ClassifyCallee(name string, kind semconv.PeerKind, isTraced bool) CalleeClass {
+	switch {
+	case kind == semconv.PeerDatabase || kind == semconv.PeerMessaging:
 		return Datastores
-	case !span.IsCalleeTraced && semconv.IsPublicAddress(span.Callee):
+	case !isTraced && semconv.IsPublicAddress(name):
 		return ExternalServices
 	default:
 		return InternalServices

@@ -17,6 +17,11 @@ func (s *Scope) HaveSameOnset(first, second *detect.Symptom) bool {
 	return time.Duration(max(firstCell.Start-secondCell.End, secondCell.Start-firstCell.End)) <= maxOnsetDifference
 }
 
+// HasOtherOnset reports whether symptom is dated well enough to tell that it has not started with other.
+func (s *Scope) HasOtherOnset(symptom, other *detect.Symptom) bool {
+	return symptom.Z >= minOnsetZ && !s.HaveSameOnset(symptom, other)
+}
+
 // GroupEscalations returns a group for each of the clearest escalations that no callee's degradation starts with.
 func (s *Scope) GroupEscalations(maxSpanCount float64) (groups []Group) {
 	const maxGroupCount = 8

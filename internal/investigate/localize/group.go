@@ -169,7 +169,7 @@ func (s *Scope) EnlargeSample(group Group, callPaths []*CallPath) (_ Group, isNe
 }
 
 // listSampledServices returns services and what they call. Calls are followed only through services with details, since
-// the health of the others has not moved.
+// the health of the others has not moved, or they are IsUnexamined.
 func (s *Scope) listSampledServices(services []string) (sampledServices []string) {
 	add := func(names []string) {
 		for _, name := range names {

@@ -89,6 +89,12 @@ func (s *Scope) ListExamined() []string {
 	return s.SelectNotable(func(service *detect.Findings) bool { return service.HasDetails || len(service.Symptoms) > 0 })
 }
 
+// IsUnexamined reports whether the health of service has moved, but its details were not read.
+func (s *Scope) IsUnexamined(service string) bool {
+	findings := s.Services[service]
+	return findings != nil && !findings.HasDetails && findings.Score >= detect.MinSuspectScore
+}
+
 // ResolvePeer returns the service that peer stands for, or else its name.
 func (s *Scope) ResolvePeer(peer summary.Peer) string {
 	isService := func(name string) bool { return s.Services[name] != nil }

@@ -183,7 +183,7 @@ func (s *Split) JoinCallPaths(splits []*Split, sampledCallPaths []*CallPath) (ca
 		for _, callPath := range sampledCallPaths {
 			switch {
 			case callPath.Symptom != symptom:
-			case !callPath.IsTruncated:
+			case !callPath.IsTruncated || s.scope.IsUnexamined(callPath.Peer):
 				callPaths = append(callPaths, callPath)
 			default:
 				origin := findOrigin(splits, sampledCallPaths, callPath.Peer, symptom)
@@ -213,7 +213,7 @@ func findOrigin(splits []*Split, sampledCallPaths []*CallPath, source string, sy
 		switch {
 		case index < 0:
 			source = findNextSource(splits, source, isAlike)
-		case sampledCallPaths[index].IsTruncated:
+		case sampledCallPaths[index].IsTruncated && !splits[0].scope.IsUnexamined(sampledCallPaths[index].Peer):
 			source = sampledCallPaths[index].Peer
 		default:
 			return sampledCallPaths[index]

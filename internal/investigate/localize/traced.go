@@ -46,6 +46,7 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (callPaths []*Cal
 				expected.Weight = currentCount
 			}
 			observedSample := changepoint.Sample{Sum: float64(len(callPath.spans)), Weight: currentCount}
+			callPath.Requests = [...]changepoint.Sample{expected, observedSample}
 			callPath.Share = max(0, callPath.harm/currentCount-usualHarm)
 			totalExcess += callPath.Share
 			if callPath.Share > 0 && observedSample.GetLevel() > expected.GetLevel() &&
@@ -57,7 +58,7 @@ func (r *TraceRequest) TraceSymptoms(sample *callgraph.Sample) (callPaths []*Cal
 		for index, callPath := range significant {
 			callPath.SymptomIndex, callPath.Share = symptomIndex, callPath.Share/totalExcess
 			isOwnFailure := callPath.Type == OriginOwn && callPath.Kind == detect.Failures &&
-				len(callPath.spans) >= minOwnFailureCount
+				(len(callPath.spans) >= minOwnFailureCount || symptom.IsOwn)
 			if index == 0 || callPath.Share >= minShare || isOwnFailure {
 				callPath.summarizeSpans()
 				r.followConnectionHolders(callPath, usual, baseline[callPath.Service], current[callPath.Service])

@@ -150,6 +150,7 @@ func (p *CausePlan) BuildCause(snapshotID string) (cause Cause, impact Symptom, 
 	chain, sentences := p.buildChain()
 	cause.Chain, sentences = chain, slices.Concat([]string{p.describeOnset(&cause)}, describeTriggerDetails(d), sentences)
 	const maxHeadlineSentences = 3
+	sentences[0] += describeExtent(d)
 	p.headline = strings.Join(sentences[:min(len(sentences), maxHeadlineSentences)], " ")
 	for index, causeMeasurement := range slices.Concat(p.fault, p.sources, []measurement{p.impact}, p.support) {
 		figure, clause := causeMeasurement.evaluate()

@@ -30,6 +30,9 @@ func describeSharedFault(d *attribution.Diagnosis) string {
 		verb = "are degraded"
 	}
 	services := fmt.Sprintf("%d services (%s)", len(fault.Services), formatList(fault.Services))
+	if fault.IsWide {
+		services = fmt.Sprintf("many services (such as %s)", strings.Join(fault.Services[:min(len(fault.Services), 3)], ", "))
+	}
 	if fault.Key == "" {
 		text := fmt.Sprintf("The calls of %s %s outside their callees", services, verb)
 		if fault.CallExtent == infrastructure.NoEnd {
@@ -52,6 +55,14 @@ func describeSharedFault(d *attribution.Diagnosis) string {
 	default:
 		return fmt.Sprintf("Requests of %s %s on %s%s", services, verb, location, describeShortage(d.Signs))
 	}
+}
+
+// describeExtent returns a space and a sentence if d degrades more services than were examined, and otherwise "".
+func describeExtent(d *attribution.Diagnosis) string {
+	if len(d.Victims) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" It degrades at least %d services.", d.DegradedCount)
 }
 
 // getMeasurableSeparator returns the Separator of d, unless the other end of a span decides whether it is bad.

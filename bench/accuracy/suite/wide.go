@@ -1,0 +1,206 @@
+package suite
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/epochstore/epochstore/bench/accuracy/score"
+	"github.com/epochstore/epochstore/bench/accuracy/simulation"
+	"github.com/epochstore/epochstore/bench/accuracy/store"
+	"github.com/epochstore/epochstore/client"
+	"github.com/epochstore/epochstore/internal/loadgen"
+	"github.com/epochstore/epochstore/internal/model"
+)
+
+// scenarioSimultaneous is several independent faults with one onset, the opposite of a wide fault.
+const scenarioSimultaneous loadgen.Scenario = "simultaneous"
+
+const (
+	outageHistory = 3 * time.Minute
+	// analysisDelay is the time before the request that a record which is one tick old can lack.
+	analysisDelay = 25 * time.Second
+	// A cause is required from plainFailureCount expected failures in one service of the scope.
+	plainFailureCount = 30
+	// minFaultyRequestRate, per second, makes a fault of a quarter of a service's hosts observable.
+	minFaultyRequestRate = 5
+)
+
+// outage is a fleet of the load generator with a wide fault, or with many independent ones.
+type outage struct {
+	*simulation.Random
+	fleet      *loadgen.Fleet
+	services   []loadgen.ServiceInfo
+	incidents  []*loadgen.Incident
+	onset, now time.Time
+}
+
+// listOutages has a case for each wide scenario and seed, with many requests about the same records.
+func (o Options) listOutages() (cases []Case) {
+	for _, scenario := range append(slices.Clone(loadgen.WideScenarios), scenarioSimultaneous) {
+		for seed := o.FirstSeed; seed < o.FirstSeed+o.SeedCount; seed++ {
+			load := func() (*store.Input, []Question, error) {
+				random := simulation.NewRandom(seed, xxh3.HashString(string(scenario)))
+				return (&outage{Random: random, now: o.getEndTime(seed)}).generateCase(scenario, o.AddedServiceCount)
+			}
+			cases = append(cases, Case{Family: string(scenario), ID: fmt.Sprint(seed), LoadQuestions: load})
+		}
+	}
+	return cases
+}
+
+func (o *outage) generateCase(
+	scenario loadgen.Scenario, addedServiceCount int,
+) (_ *store.Input, _ []Question, err error) {
+	const spansPerSecond = 3000
+	serviceCount := int(o.DrawLogUniform(60, 700)) + addedServiceCount
+	if o.fleet, err = loadgen.NewFleet(loadgen.Config{
+		Seed: o.Uint64(), ServiceCount: serviceCount, HostCount: simulation.DrawElement(o.Random, 3, 6) * serviceCount,
+		SeriesPerHost: 1, HasDeepGraph: scenario != scenarioSimultaneous || o.DrawBool(0.5),
+		SpansPerSecond: spansPerSecond + 4*float64(addedServiceCount), LogsPerSecond: spansPerSecond / 6,
+	}); err != nil {
+		return nil, nil, err
+	}
+	o.services = o.fleet.ListServices()
+	o.onset = o.now.Add(-time.Duration(o.DrawUniform(50, 150)) * time.Second).Truncate(time.Second)
+	if err := o.planIncidents(scenario); err != nil {
+		return nil, nil, err
+	}
+	input := &store.Input{Now: o.now, Watermarks: map[store.Stream]time.Time{}}
+	times := model.TimeRange{Start: o.onset.Add(-outageHistory).UnixNano(), End: o.now.UnixNano()}
+	err = generateBatches(o.fleet, times, o.incidents, input, func(*loadgen.Batch) bool { return true })
+	return input, o.drawQuestions(), err
+}
+
+// planIncidents plans scenario and, in two thirds of the wide faults that are old enough, a later bad release.
+func (o *outage) planIncidents(scenario loadgen.Scenario) error {
+	const secondIncidentDelay, minReleaseAge = 30 * time.Second, 60 * time.Second
+	if scenario == scenarioSimultaneous {
+		for range 4 + o.IntN(6) {
+			if err := o.planLocalIncident(o.onset, simulation.DrawElement(o.Random, loadgen.ScenarioSlowDependency,
+				loadgen.ScenarioSlowDependency, loadgen.ScenarioFailingDependency, loadgen.ScenarioCPUExhaustion)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	incident, err := o.fleet.PlanIncident(loadgen.IncidentOptions{
+		Scenario: scenario, Seed: o.Uint64(), Onset: model.Time(o.onset.UnixNano()),
+	})
+	o.incidents = append(o.incidents, incident)
+	if onset := o.onset.Add(secondIncidentDelay); err == nil && o.now.Sub(onset) >= minReleaseAge && o.DrawBool(0.8) {
+		return o.planLocalIncident(onset, loadgen.ScenarioCanaryRelease)
+	}
+	return err
+}
+
+// planLocalIncident adds a fault of a busy service that neither calls the service of another one nor is called by it.
+// It adds none if no draw gives such a service.
+func (o *outage) planLocalIncident(onset time.Time, scenario loadgen.Scenario) error {
+	const maxDrawCount = 100
+	for range maxDrawCount {
+		incident, err := o.fleet.PlanIncident(loadgen.IncidentOptions{
+			Scenario: scenario, Seed: o.Uint64(), Onset: model.Time(onset.UnixNano()), AffectsAllSignals: true,
+		})
+		if err != nil {
+			return err
+		}
+		faulty := o.listFaultyServices(incident)
+		isRelated := func(other *loadgen.Incident) bool {
+			return other.FailureRates == nil && (o.callsAny(faulty, other) || o.callsAny(o.listFaultyServices(other), incident))
+		}
+		isBusy := func(service loadgen.ServiceInfo) bool { return service.RequestRate >= minFaultyRequestRate }
+		if !loadgen.IsSharedComponent(incident.Causes[0].Service) && slices.ContainsFunc(faulty, isBusy) &&
+			!slices.ContainsFunc(o.incidents, isRelated) {
+			o.incidents = append(o.incidents, incident)
+			break
+		}
+	}
+	return nil
+}
+
+// listFaultyServices returns the services in whose own spans the local incident acts.
+func (o *outage) listFaultyServices(incident *loadgen.Incident) []loadgen.ServiceInfo {
+	name := incident.Causes[0].Service
+	return slices.DeleteFunc(slices.Clone(o.services), func(service loadgen.ServiceInfo) bool {
+		return service.Name != name && !slices.Contains(service.Dependencies, name)
+	})
+}
+
+// callsAny reports whether the scope of one of callers has a faulty service of the local incident.
+func (o *outage) callsAny(callers []loadgen.ServiceInfo, incident *loadgen.Incident) bool {
+	faulty := o.listFaultyServices(incident)
+	return slices.ContainsFunc(callers, func(caller loadgen.ServiceInfo) bool {
+		scope := o.fleet.ListScope(caller.Name)
+		return slices.ContainsFunc(faulty, func(s loadgen.ServiceInfo) bool { return slices.Contains(scope, s.Name) })
+	})
+}
+
+// drawQuestions returns requests about the fleet, the incidents, the busiest services and any services.
+func (o *outage) drawQuestions() (questions []Question) {
+	const busyCount, randomCount, busiestCount = 6, 14, 40
+	busiest := slices.SortedStableFunc(slices.Values(o.services), func(left, right loadgen.ServiceInfo) int {
+		return cmp.Compare(right.RequestRate, left.RequestRate)
+	})[:busiestCount]
+	names := []string{"", ""}
+	for _, incident := range o.incidents[max(0, len(o.incidents)-2):] {
+		names = append(names, incident.SymptomService, incident.SymptomService)
+	}
+	for range busyCount {
+		names = append(names, simulation.DrawElement(o.Random, busiest...).Name)
+	}
+	for range randomCount {
+		names = append(names, simulation.DrawElement(o.Random, o.services...).Name)
+	}
+	for index, name := range names {
+		request, end := client.InvestigationRequest{Service: name}, o.now.Add(-10*time.Second)
+		switch {
+		case index%2 == 1:
+			request.Current = client.Window{Start: o.onset.Add(-time.Duration(o.IntN(30)) * time.Second), End: end}
+			request.Baseline = client.Window{Start: o.onset.Add(-outageHistory), End: o.onset.Add(-time.Minute)}
+		case index%4 == 2 && o.countFailures(o.incidents[0], name) >= plainFailureCount:
+			request.Symptom = client.NamedSymptom{
+				Signal: client.Traces, Filter: []client.Filter{{Field: "status", Op: "=", Value: "error"}},
+			}
+		}
+		questions = append(questions, Question{request, o.buildLabel(request)})
+	}
+	return questions
+}
+
+// countFailures returns the failures that a wide incident has caused in service by the last tick.
+func (o *outage) countFailures(incident *loadgen.Incident, service string) float64 {
+	return incident.FailureRates[service] * (o.now.Sub(o.onset) - analysisDelay).Seconds()
+}
+
+func (o *outage) buildLabel(request client.InvestigationRequest) score.Label {
+	label := score.Label{IsExhaustive: true, Description: fmt.Sprintf("services=%d age=%s scope=%s windows=%t named=%t",
+		len(o.services), o.now.Sub(o.onset), request.Service, !request.Current.IsZero(), !request.Symptom.IsZero())}
+	scope := o.fleet.ListScope(request.Service)
+	for _, incident := range o.incidents {
+		cause := incident.Causes[0]
+		expected := score.Expected{Locations: []string{cause.Service}, Values: slices.Sorted(maps.Values(cause.Attributes))}
+		if cause.Service == "" {
+			expected.Locations = expected.Values
+		}
+		faulty := o.listFaultyServices(incident)
+		isRequired := slices.ContainsFunc(o.services, func(service loadgen.ServiceInfo) bool {
+			isPlain := o.countFailures(incident, service.Name) >= plainFailureCount
+			if incident.FailureRates == nil {
+				isPlain = request.Symptom.IsZero() && service.RequestRate >= minFaultyRequestRate &&
+					slices.ContainsFunc(faulty, func(other loadgen.ServiceInfo) bool { return other.Name == service.Name })
+			}
+			return isPlain && (request.Service == "" || slices.Contains(scope, service.Name))
+		})
+		if isRequired {
+			label.Causes = append(label.Causes, expected)
+		} else {
+			label.Optional = append(label.Optional, expected)
+		}
+	}
+	return label
+}

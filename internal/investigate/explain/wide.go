@@ -1,0 +1,78 @@
+package explain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/infrastructure"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+)
+
+// IsInCalls reports whether traces lead i to calls that fail or are slow outside any handler.
+func (i *Incident) IsInCalls() bool { return len(i.CallPaths) > 0 && getEdge(i.CallPaths[0]).IsCall }
+
+func (i *Incident) isInDependency() bool {
+	return len(i.CallPaths) > 0 && i.CallPaths[0].Type == localize.OriginDependency
+}
+
+// AbsorbVictims returns incidents without those that end at a degraded callee that was not examined. Each is a part of
+// the first other one that this callee can inherit, if there is any.
+func AbsorbVictims(scope *localize.Scope, incidents []*Incident) []*Incident {
+	isOpenEnded := func(i *Incident) bool {
+		return len(i.CallPaths) == 0 && scope.IsUnexamined(i.Service) ||
+			len(i.CallPaths) > 0 && i.CallPaths[0].IsTruncated && scope.IsUnexamined(i.CallPaths[0].Peer)
+	}
+	var kept []*Incident
+	for _, incident := range incidents {
+		owner := incident
+		if isOpenEnded(incident) {
+			callees := scope.Graph.ListDownstream(incident.Service)
+			if index := slices.IndexFunc(incidents, func(cause *Incident) bool {
+				return !isOpenEnded(cause) && !cause.IsProvisional() && slices.Contains(callees, cause.Service) &&
+					localize.Coincide(cause.GetSymptom(), incident.GetSymptom())
+			}); index >= 0 {
+				owner = incidents[index]
+				owner.absorbSymptoms(incident)
+			}
+		}
+		if !slices.Contains(kept, owner) {
+			kept = append(kept, owner)
+		}
+	}
+	return kept
+}
+
+// AbsorbWideFault returns incidents with only the first few of those that are typical of fault, which symptom dates.
+// The first one absorbs the others, unless a release at either end of their calls can be their cause.
+func AbsorbWideFault(
+	scope *localize.Scope, incidents []*Incident, symptom *detect.Symptom, fault *infrastructure.Fault,
+) []*Incident {
+	const keptCount = 3
+	var typical []*Incident
+	return slices.DeleteFunc(incidents, func(i *Incident) bool {
+		if !i.isTypicalOf(scope, fault, symptom) || slices.Contains(fault.Unexplained, getEdge(i.CallPaths[0])) ||
+			len(listRollouts(scope, i.Service))+len(listRollouts(scope, i.CallPaths[0].Service)) > 0 {
+			return false
+		} else if typical = append(typical, i); len(typical) > keptCount {
+			typical[0].absorbSymptoms(i)
+		}
+		return len(typical) > keptCount
+	})
+}
+
+// isTypicalOf reports whether fault is wide, and i has its onset and is where it degrades the services that were
+// compared. Among so many, the other faults of that description are too few to matter. symptom dates fault.
+func (i *Incident) isTypicalOf(scope *localize.Scope, fault *infrastructure.Fault, symptom *detect.Symptom) bool {
+	if !fault.IsWide || len(i.CallPaths) == 0 || !localize.Coincide(i.GetSymptom(), symptom) ||
+		scope.HasOtherOnset(i.GetSymptom(), symptom) {
+		return false
+	} else if i.IsInCalls() {
+		return fault.CallExtent != infrastructure.NoEnd
+	}
+	hasValue := func(m *Mechanism) bool {
+		return m.blamesValue() && m.Separator.Name == fault.Key && slices.Contains(fault.Values, fmt.Sprint(m.Separator.Values[0]))
+	}
+	return slices.ContainsFunc(i.Mechanisms, hasValue) ||
+		fault.RequestExtent != infrastructure.NoEnd && i.CallPaths[0].Kind == detect.Latency && !localize.IsLocal(i.GetSymptom())
+}
