@@ -183,6 +183,7 @@ func (n *node) createStorage() (err error) {
 		if err != nil {
 			return err
 		}
+		n.registry.MustRegister(objects.Requests)
 		n.objectMonitor.Client, n.objectMonitor.CheckLocation = objects, n.checkBucket
 		n.backups = backup.New(n.control, objects, n.checkBucket)
 		writeBackup, isObjectRetained = n.backups.Write, n.backups.IsObjectRetained

@@ -12,6 +12,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/epochstore/epochstore/internal/auth/certificates"
 	"github.com/epochstore/epochstore/internal/model"
@@ -83,7 +85,9 @@ func (o *Options) parseLocation(rawURL string) (location, error) {
 	return result, nil
 }
 
-func (o *Options) newEndpoint(rawURL string, authorities *certificates.Source) (*endpoint, error) {
+func (o *Options) newEndpoint(
+	rawURL string, authorities *certificates.Source, requests *prometheus.CounterVec,
+) (*endpoint, error) {
 	parsedURL, err := o.parseLocation(rawURL)
 	if err != nil {
 		return nil, err
@@ -101,7 +105,9 @@ func (o *Options) newEndpoint(rawURL string, authorities *certificates.Source) (
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	options := minio.Options{
 		Creds: o.getCredentials(), Secure: parsedURL.isSecure, Region: parsedURL.region,
-		Transport: encryptionFilter{notFoundFilter{authorities.WrapTransport(transport)}},
+		Transport: encryptionFilter{notFoundFilter{
+			promhttp.InstrumentRoundTripperCounter(requests, authorities.WrapTransport(transport)),
+		}},
 		// One attempt: this package retries, because it must also retry 404 and truncated bodies.
 		MaxRetries: 1,
 	}

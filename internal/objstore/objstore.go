@@ -41,6 +41,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/encrypt"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -82,6 +83,8 @@ type Client struct {
 	encryption   encrypt.ServerSide // Nil for the bucket's default.
 	// Authorities is that of Options.CAFile, or nil.
 	Authorities *certificates.Source
+	// Requests counts the answered HTTP requests, with each retry and hedge. The owner registers it.
+	Requests *prometheus.CounterVec
 }
 
 // Object is an entry of a listing.
@@ -94,6 +97,9 @@ type Object struct {
 // New returns a Client. It sends no request.
 func New(options Options) (*Client, error) {
 	client := &Client{retryTimeout: cmp.Or(options.RetryTimeout, 30*time.Second)}
+	client.Requests = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "epochstore_object_store_requests_total", Help: "HTTP requests that the object store has answered.",
+	}, []string{"method", "code"})
 	var err error
 	if client.encryption, err = options.parseEncryption(); err != nil {
 		return nil, err
@@ -102,7 +108,7 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("object_store.ca_file: %w", err)
 	}
 	for rawURL := range strings.SplitSeq(options.URL, ",") {
-		target, err := options.newEndpoint(rawURL, client.Authorities)
+		target, err := options.newEndpoint(rawURL, client.Authorities, client.Requests)
 		if err != nil && strings.Contains(options.URL, "@") { // A comma in a password splits it from its "@".
 			return nil, model.Errorf(model.CodeInvalidArgument, "object store url=%q is invalid; "+
 				"credentials belong in access_key_id and secret_access_key", redactURL(options.URL))

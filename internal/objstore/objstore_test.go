@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
@@ -225,6 +226,19 @@ func TestTruncatedObjectIsMissingAndNoOutage(t *testing.T) {
 		_, err := client.ReadRange(t.Context(), "key", offset, 8)
 		if failingSince := client.endpoints[0].outage.failingSince; !errors.Is(err, ErrMissing) || !failingSince.IsZero() {
 			t.Errorf("offset=%d: error=%v, failing_since=%s, expected ErrMissing and no outage", offset, err, failingSince)
+		}
+	}
+}
+
+func TestRequestsAreCountedByMethodAndCode(t *testing.T) {
+	_, url := startSimulator(t, objsim.Faults{})
+	client := createClient(t, Options{URL: url})
+	if err := client.Put(t.Context(), "key", []byte("contents")); err != nil {
+		t.Fatal(err)
+	}
+	for _, method := range []string{"put", "get"} {
+		if count := testutil.ToFloat64(client.Requests.WithLabelValues(method, "200")); count != 1 {
+			t.Errorf("method=%s has request_count=%v, expected 1", method, count)
 		}
 	}
 }
