@@ -61,7 +61,7 @@ func (r *Reader) newEvaluation(lookbackDelta time.Duration) *evaluation {
 func (r *Reader) Evaluate(
 	ctx context.Context, text string, steps Steps, lookbackDelta time.Duration,
 ) (parser.Value, annotations.Annotations, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, MaxDuration)
 	defer cancel()
 	e := r.newEvaluation(lookbackDelta)
 	preparedQuery, statement, err := e.prepareQuery(ctx, &e.queryable, text, steps)

@@ -30,7 +30,7 @@ const (
 	defaultLookbackDelta = 5 * time.Minute
 	defaultSubqueryStep  = time.Minute
 	maxSampleCount       = 50_000_000
-	queryTimeout         = 2 * time.Minute
+	MaxDuration          = 2 * time.Minute // Of a request, and of each evaluation.
 )
 
 // maxQueueDelay is the wait of a tenant's requests above which its new ones are refused.
@@ -82,7 +82,7 @@ func NewEngine(source *query.Engine, options Options) *Engine {
 		storage: source, parser: expressionParser, minPartitionSize: 256, usesOwnSlot: map[string]bool{},
 		maxSelectedSampleCount: max(maxSampleCount, int(options.MaxRequestBytes)),
 		promql: promql.NewEngine(promql.EngineOpts{
-			MaxSamples: sampleLimit, Timeout: queryTimeout, LookbackDelta: defaultLookbackDelta,
+			MaxSamples: sampleLimit, Timeout: MaxDuration, LookbackDelta: defaultLookbackDelta,
 			Parser:                   expressionParser,
 			NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
 			EnableAtModifier:         true, EnableNegativeOffset: true, UseStartTimestamps: true,

@@ -116,11 +116,12 @@ func (c *call) parseSelection() promquery.Selection {
 	return selection
 }
 
+// withTimeout bounds the whole request: its wait for a slot, a listing, and both attempts of promquery.Reader.Run.
 func (c *call) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	if timeout := c.parseDuration("timeout"); timeout > 0 {
-		return context.WithTimeout(ctx, timeout)
+		return context.WithTimeout(ctx, min(timeout, promquery.MaxDuration))
 	}
-	return context.WithCancel(ctx)
+	return context.WithTimeout(ctx, promquery.MaxDuration)
 }
 
 // truncate returns the first limit elements, or all if limit is 0.
