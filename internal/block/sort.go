@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"github.com/epochstore/epochstore/internal/model"
 )
 
 // CompareOrigins orders encoded origins by service, then by their bytes.
@@ -49,6 +51,7 @@ func (b *Block) ComputeSortOrder(memory Allocator) (order []uint32, hasDistinctS
 
 	times := b.GetTimes()
 	var keys []timeKey
+	var sorter runSorter
 	for first := 0; first < len(order); {
 		originRank, seriesRank := originRanks[order[first]], seriesRanks[order[first]]
 		end, isSorted := first+1, true
@@ -56,7 +59,7 @@ func (b *Block) ComputeSortOrder(memory Allocator) (order []uint32, hasDistinctS
 			seriesRanks[order[end]] == seriesRank; end++ {
 			isSorted = isSorted && times[order[end-1]] <= times[order[end]]
 		}
-		if !isSorted {
+		if !isSorted && (b.Signal != model.Metrics || !sorter.sortDisjointRuns(order[first:end], times)) {
 			keys = sortByTime(order[first:end], times, keys[:0])
 		}
 		first = end
@@ -84,6 +87,39 @@ func sortByTime(rows []uint32, times []int64, keys []timeKey) []timeKey {
 		rows[index] = key.row
 	}
 	return keys
+}
+
+// runSorter sorts the samples of a series that a merge has appended as one run from each input. The zero value is
+// ready, and reuses its buffer.
+type runSorter struct{ runs []rowRun }
+
+// rowRun is the consecutive rows [first, last], whose times ascend.
+type rowRun struct{ first, last uint32 }
+
+// sortDisjointRuns is sortByTime if the times of the runs in rows do not overlap. Otherwise it returns false, and
+// leaves rows unchanged.
+func (s *runSorter) sortDisjointRuns(rows []uint32, times []int64) bool {
+	s.runs = s.runs[:0]
+	for index, row := range rows {
+		if index > 0 && row == rows[index-1]+1 && times[row-1] <= times[row] {
+			s.runs[len(s.runs)-1].last = row
+		} else {
+			s.runs = append(s.runs, rowRun{row, row})
+		}
+	}
+	slices.SortFunc(s.runs, func(a, b rowRun) int { return cmp.Compare(times[a.first], times[b.first]) })
+	for index, run := range s.runs[1:] {
+		if times[s.runs[index].last] >= times[run.first] {
+			return false
+		}
+	}
+	rows = rows[:0]
+	for _, run := range s.runs {
+		for row := run.first; row <= run.last; row++ {
+			rows = append(rows, row)
+		}
+	}
+	return true
 }
 
 // RankEntries returns the rank of each entry in byte order. Equal entries have equal ranks.

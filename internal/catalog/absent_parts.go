@@ -57,8 +57,16 @@ func (a Absence) precedes(epoch model.EpochNumber) bool {
 	return a.FirstEpoch == 0 || a.EndEpoch != 0 && a.EndEpoch <= epoch
 }
 
+// GetAbsence returns p.LastAbsence, or the zero value.
+func (p *Part) GetAbsence() Absence {
+	if p.LastAbsence == nil {
+		return Absence{}
+	}
+	return *p.LastAbsence
+}
+
 // IsAbsent reports whether the plans of the next epoch will omit p.
-func (p *Part) IsAbsent() bool { return p.Absence.FirstEpoch != 0 && p.Absence.EndEpoch == 0 }
+func (p *Part) IsAbsent() bool { return p.GetAbsence().FirstEpoch != 0 && p.GetAbsence().EndEpoch == 0 }
 
 // AbsenceCommand changes the Absence of live parts with rows from the next epoch on, and states the loss of those rows.
 type AbsenceCommand struct {
@@ -101,19 +109,21 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 	c.deleteRemovedRows(command.UnneededRemovals)
 	var losses []Loss
 	for _, part := range lostParts {
+		absence := part.GetAbsence()
 		if !part.IsAbsent() {
 			for _, segment := range part.Segments {
 				times := model.TimeRange{Start: segment.Times.Start - lossMergeDistance, End: segment.Times.End}
 				losses = append(losses, Loss{Tenant: segment.Tenant, Times: times})
 			}
-			part.Absence = c.beginAbsence(part.Absence)
+			absence = c.beginAbsence(absence)
 			c.recordAbsenceChange(&part)
 		}
 		if command.ResendEpoch != 0 {
-			part.Absence.ResendEpoch = min(cmp.Or(part.Absence.ResendEpoch, command.ResendEpoch), command.ResendEpoch)
+			absence.ResendEpoch = min(cmp.Or(absence.ResendEpoch, command.ResendEpoch), command.ResendEpoch)
 		}
-		part.Absence.HasUntimedResend = part.Absence.HasUntimedResend || command.HasUntimedResend
-		part.Absence.IsFinal, part.Absence.ReturnIndex = part.Absence.IsFinal || command.IsFinal, 0
+		absence.HasUntimedResend = absence.HasUntimedResend || command.HasUntimedResend
+		absence.IsFinal, absence.ReturnIndex = absence.IsFinal || command.IsFinal, 0
+		part.LastAbsence = &absence
 		c.parts.replace(&part)
 	}
 	if losses = mergeLosses(losses); len(losses) > 0 {
@@ -124,13 +134,14 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 	}
 	for _, id := range command.Returned {
 		switch part := c.parts.get(id); {
-		case part == nil || !part.IsLive() || !part.IsAbsent() || part.Absence.IsFinal && !command.AcceptsDuplicates:
-		case part.Absence.ResendEpoch == 0:
+		case part == nil || !part.IsLive() || !part.IsAbsent() ||
+			part.GetAbsence().IsFinal && !command.AcceptsDuplicates:
+		case part.GetAbsence().ResendEpoch == 0:
 			c.endAbsence(*part)
-		case part.Absence.ReturnIndex == 0:
-			updatedPart := *part
-			updatedPart.Absence.HasUntimedResend = part.Absence.HasUntimedResend && !command.AcceptsDuplicates
-			updatedPart.Absence.ReturnIndex, updatedPart.Absence.IsFinal = c.Index, false
+		case part.GetAbsence().ReturnIndex == 0:
+			updatedPart, absence := *part, part.GetAbsence()
+			absence.HasUntimedResend = absence.HasUntimedResend && !command.AcceptsDuplicates
+			absence.ReturnIndex, absence.IsFinal, updatedPart.LastAbsence = c.Index, false, &absence
 			c.parts.replace(&updatedPart)
 		}
 	}
@@ -138,8 +149,9 @@ func (c *contents) updateAbsences(command *AbsenceCommand) error {
 }
 
 func (c *contents) endAbsence(part Part) {
-	part.Absence = Absence{
-		FirstEpoch: part.Absence.FirstEpoch, EndEpoch: c.getNextEpochNumber(), EarlierRanges: part.Absence.EarlierRanges,
+	previous := part.GetAbsence()
+	part.LastAbsence = &Absence{
+		FirstEpoch: previous.FirstEpoch, EndEpoch: c.getNextEpochNumber(), EarlierRanges: previous.EarlierRanges,
 	}
 	c.parts.replace(&part)
 	c.recordAbsenceChange(&part)
@@ -152,9 +164,9 @@ func (c *contents) returnComparedPart(compared *ComparedPart) error {
 	}
 	input, nextEpoch := inputs[0], c.getNextEpochNumber()
 	switch outputRowCount := countRows(compared.Outputs...); {
-	case compared.ReturnIndex == 0 || input.Absence.ReturnIndex != compared.ReturnIndex:
+	case compared.ReturnIndex == 0 || input.GetAbsence().ReturnIndex != compared.ReturnIndex:
 		return model.Errorf(model.CodeConflict, "part=%d has return_index=%d, expected %d",
-			input.ID, input.Absence.ReturnIndex, compared.ReturnIndex)
+			input.ID, input.GetAbsence().ReturnIndex, compared.ReturnIndex)
 	case compared.ResentRowCount == 0 && len(compared.Outputs) == 0:
 		c.endAbsence(input)
 		return nil
@@ -244,8 +256,8 @@ func (c *contents) resolveLostParts(command *AbsenceCommand) (parts []Part, err 
 // that only the next epochs read the outputs.
 func checkAbsentInputs(inputs []Part, horizon model.EpochNumber) error {
 	for _, input := range inputs {
-		if input.IsAbsent() || horizon != 0 && !input.Absence.precedes(horizon) {
-			return model.Errorf(model.CodeConflict, "part=%d has absence=%+v", input.ID, input.Absence)
+		if input.IsAbsent() || horizon != 0 && !input.GetAbsence().precedes(horizon) {
+			return model.Errorf(model.CodeConflict, "part=%d has absence=%+v", input.ID, input.GetAbsence())
 		}
 	}
 	return nil

@@ -87,15 +87,17 @@ func TestRepeatedAbsencesChangeNoSealedEpoch(t *testing.T) {
 		}
 	}
 	expected, unpacked := f.state.GetPart(ids[0]), Absence{}
-	err := unpackParts(packPartList([]Part{*expected}), checkpointVersion, func(part *Part) { unpacked = part.Absence })
-	if err != nil || !reflect.DeepEqual(unpacked, expected.Absence) {
-		t.Errorf("unpacked absence=%+v error=%v, expected %+v", unpacked, err, expected.Absence)
+	err := unpackParts(packPartList([]Part{*expected}), checkpointVersion, func(part *Part) {
+		unpacked = part.GetAbsence()
+	})
+	if err != nil || !reflect.DeepEqual(unpacked, expected.GetAbsence()) {
+		t.Errorf("unpacked absence=%+v error=%v, expected %+v", unpacked, err, expected.GetAbsence())
 	}
 
 	f.seal(2 * time.Hour)
 	f.seal(2 * RecentEpochLifetime)
 	f.mustApply(Command{Absence: &AbsenceCommand{Lost: ids}})
-	if ranges := f.state.GetPart(ids[0]).Absence.EarlierRanges; len(ranges) != 0 {
+	if ranges := f.state.GetPart(ids[0]).GetAbsence().EarlierRanges; len(ranges) != 0 {
 		t.Errorf("earlier_ranges=%v after the expiry of all pins, expected none", ranges)
 	}
 }
@@ -114,7 +116,7 @@ func TestFinalAbsenceOutlastsAReturnAndAnImport(t *testing.T) {
 	for _, cluster := range []*fixture{f, restored} {
 		cluster.seal(time.Second)
 		if count := cluster.countPlannedRows(cluster.state.GetNewestEpoch()); count != 0 ||
-			!cluster.state.GetPart(ids[0]).Absence.IsFinal {
+			!cluster.state.GetPart(ids[0]).GetAbsence().IsFinal {
 			t.Errorf("row_count=%d part=%+v, expected a final absence", count, cluster.state.GetPart(ids[0]))
 		}
 	}
@@ -142,13 +144,16 @@ func TestResentPartReturnsOnlyByACurrentComparison(t *testing.T) {
 	beginReturn := func() *ComparedPart {
 		f.mustApply(Command{Absence: &AbsenceCommand{Lost: ids, ResendEpoch: before.Number + 1}})
 		f.mustApply(Command{Absence: &AbsenceCommand{Returned: ids}})
-		return &ComparedPart{ID: part.ID, ReturnIndex: f.state.GetPart(part.ID).Absence.ReturnIndex, ResentRowCount: 1}
+		return &ComparedPart{ID: part.ID, ReturnIndex: f.state.GetPart(part.ID).GetAbsence().ReturnIndex,
+			ResentRowCount: 1}
 	}
 	outdated, current := beginReturn(), beginReturn()
 	expected, unpacked := f.state.GetPart(part.ID), Absence{}
-	err := unpackParts(packPartList([]Part{*expected}), checkpointVersion, func(part *Part) { unpacked = part.Absence })
-	if err != nil || !expected.IsAbsent() || !reflect.DeepEqual(unpacked, expected.Absence) {
-		t.Errorf("unpacked absence=%+v error=%v, expected the open absence=%+v", unpacked, err, expected.Absence)
+	err := unpackParts(packPartList([]Part{*expected}), checkpointVersion, func(part *Part) {
+		unpacked = part.GetAbsence()
+	})
+	if err != nil || !expected.IsAbsent() || !reflect.DeepEqual(unpacked, expected.GetAbsence()) {
+		t.Errorf("unpacked absence=%+v error=%v, expected the open absence=%+v", unpacked, err, expected.GetAbsence())
 	}
 	f.expectError(Command{Absence: &AbsenceCommand{Compared: outdated}}, model.CodeConflict)
 	miscounted := ComparedPart{ID: part.ID, ReturnIndex: current.ReturnIndex, ResentRowCount: 2}

@@ -23,7 +23,7 @@ func (s *State) FindArchiveGroup(part *Part) (_ ArchiveGroup, isArchivable bool)
 
 func (c *contents) findArchiveGroup(part *Part) (_ ArchiveGroup, isArchivable bool) {
 	if part.Kind != Rewritten || !part.IsLive() || part.GetTier() != model.Cold || len(c.epochs) == 0 ||
-		!part.Absence.precedes(c.epochs[0].Number) {
+		!part.GetAbsence().precedes(c.epochs[0].Number) {
 		return 0, false
 	}
 	if part.BeginEpoch <= c.epochs[0].Number {

@@ -29,3 +29,19 @@ func TestPartsOnBothSidesOfAPinShareNoManifestFile(t *testing.T) {
 		t.Errorf("the pin has row_count=%d and the newest epoch %d, expected 1 and 2", pinned, newest)
 	}
 }
+
+func TestUnarchivedPartsOfARestoredFileAreNeverMerged(t *testing.T) {
+	f, listed := newFixture(t), buildBackupParts(1)
+	manifest := listed[0]
+	manifest.Kind, manifest.Level, manifest.Locations = Manifest, FinalLevel, []Location{{Copy: 99, Tier: model.Cold}}
+	f.mustApply(Command{Import: &ImportCommand{SourceCluster: 2, Parts: []Part{manifest}}})
+	command := Command{Unarchive: &ArchiveCommand{Inputs: listed, Manifest: manifest}}
+	f.mustApply(command)
+	if parts := f.state.ListParts((*Part).IsLive); len(parts) != 1 || parts[0].Kind != Rewritten ||
+		parts[0].Level != FinalLevel {
+		t.Errorf("parts=%+v, expected the listed one with level=%d", parts, FinalLevel)
+	}
+	if version := command.getRequiredVersion(); version != model.Version070 {
+		t.Errorf("required_version=%d, expected %d", version, model.Version070)
+	}
+}

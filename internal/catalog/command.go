@@ -47,6 +47,7 @@ type Command struct {
 	Relocate       *RelocateCommand       `cbor:",omitempty"`
 	Absence        *AbsenceCommand        `cbor:",omitempty"`
 	Archive        *ArchiveCommand        `cbor:",omitempty"`
+	Unarchive      *ArchiveCommand        `cbor:",omitempty"` // Undoes that command.
 	Import         *ImportCommand         `cbor:",omitempty"`
 	RestorePoint   *RestorePointCommand   `cbor:",omitempty"`
 	Rollups        *RollupsCommand        `cbor:",omitempty"`

@@ -419,7 +419,7 @@ func (c *contents) raiseDeletionBarriers() {
 func (c *contents) endErasureStep(erasure *Erasure) {
 	for _, part := range c.parts.byID.Scan {
 		// An object can have returned since the coordinator has listed the pending parts.
-		wasAbsent := part.Kind == Flushed && part.Absence.FirstEpoch != 0
+		wasAbsent := part.Kind == Flushed && part.GetAbsence().FirstEpoch != 0
 		if (wasAbsent && part.IsLive() || !wasAbsent && part.isLostFlush()) && erasure.selects(part) {
 			erasure.LostParts++
 		}
@@ -527,7 +527,10 @@ func (c *contents) unarchiveParts(command *ArchiveCommand) error {
 		c.markCopyObsolete(location, nil)
 	}
 	for _, part := range command.Inputs {
-		part.Visibility, part.IsMerged, part.Absence = manifest.Visibility, false, manifest.Absence
+		part.Visibility, part.IsMerged, part.LastAbsence = manifest.Visibility, false, manifest.LastAbsence
+		if manifest.Level == FinalLevel && c.ClusterVersion >= model.Version070 { // A restore marks only the file.
+			part.Level = FinalLevel
+		}
 		c.addPart(part, Rewritten, manifest.BeginEpoch)
 	}
 	return nil

@@ -129,13 +129,15 @@ func (c *contents) importPart(part *Part) {
 		part.Visibility, part.IsMerged = Visibility{FirstRowEpoch: part.BeginEpoch, AllRowsEpoch: part.BeginEpoch}, false
 		part.Log.After, part.Log.Through = 0, 0
 		if part.IsAbsent() {
-			previous := part.Absence
-			part.Absence = Absence{FirstEpoch: part.BeginEpoch, HasUntimedResend: previous.HasUntimedResend, IsFinal: previous.IsFinal}
+			previous := part.GetAbsence()
+			part.LastAbsence = &Absence{
+				FirstEpoch: part.BeginEpoch, HasUntimedResend: previous.HasUntimedResend, IsFinal: previous.IsFinal,
+			}
 			if previous.ResendEpoch != 0 {
-				part.Absence.ResendEpoch = part.BeginEpoch
+				part.LastAbsence.ResendEpoch = part.BeginEpoch
 			}
 		} else {
-			part.Absence = Absence{}
+			part.LastAbsence = nil
 		}
 		if part.ShardCount == c.Cluster.ShardCount {
 			part.ShardCount = 0

@@ -59,7 +59,9 @@ func (r *RecoverCommand) keepsLog(part *Part) bool {
 
 // releaseLostLogs clears Part.IsInLog where command can have given up the entries.
 func (c *contents) releaseLostLogs(command *RecoverCommand) {
-	for _, part := range selectParts(c.parts.local, func(part *Part) bool { return part.IsInLog && !command.keepsLog(part) }) {
+	for _, part := range selectParts(c.parts.byID, func(part *Part) bool {
+		return part.IsInLog && !command.keepsLog(part)
+	}) {
 		updatedPart := *part
 		updatedPart.IsInLog = false
 		c.parts.replace(&updatedPart)

@@ -68,7 +68,7 @@ func (s *State) ListParts(isSelected func(*Part) bool) []*Part {
 }
 
 // ListMergeCandidates returns the live parts that are flushed, or rewritten and below both MaxSmallPartBytes and
-// FinalLevel, sorted by ID. It visits no others.
+// HourLevel, sorted by ID. It visits no others.
 func (s *State) ListMergeCandidates() []*Part {
 	s.mutex.Lock()
 	parts := s.parts.mergeable.Copy()
@@ -76,20 +76,12 @@ func (s *State) ListMergeCandidates() []*Part {
 	return parts.Values()
 }
 
-func (s *State) copyLocalParts() *partTree {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.parts.local.Copy()
-}
-
 // ListLocalParts returns the live and the retained parts that are not only in the cold tier, sorted by ID.
-func (s *State) ListLocalParts() []*Part { return s.copyLocalParts().Values() }
+func (s *State) ListLocalParts() []*Part { return s.ListParts((*Part).isLocal) }
 
 // ListPartsOnNode returns the live and the retained parts with a copy on a node, sorted by ID.
 func (s *State) ListPartsOnNode(id model.NodeID) []*Part {
-	return selectParts(s.copyLocalParts(), func(part *Part) bool {
-		return slices.ContainsFunc(part.Locations, func(location Location) bool { return location.Node == id })
-	})
+	return s.ListParts(func(part *Part) bool { return part.isLocal() && hasCopyOn(part, id) })
 }
 
 func selectParts(parts *partTree, isSelected func(*Part) bool) (selectedParts []*Part) {
@@ -124,7 +116,7 @@ func (s *State) HasCopy(id model.CopyID) bool {
 }
 
 func (c *contents) hasCopy(id model.CopyID) bool {
-	_, isUsed := c.parts.copies[id]
+	isUsed := c.parts.copies.contains(id)
 	_, isReserved := c.reservations[id]
 	_, isGarbage := c.garbage[id]
 	return isUsed || isReserved || isGarbage || c.hasRemovedRows(id)

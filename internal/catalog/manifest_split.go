@@ -29,7 +29,7 @@ func (c *contents) splitManifest(command *SplitManifestCommand) error {
 		c.markCopyObsolete(location, nil) // The listed parts stay.
 	}
 	for _, output := range command.Outputs {
-		output.Visibility, output.Absence = input.Visibility, input.Absence
+		output.Visibility, output.LastAbsence = input.Visibility, input.LastAbsence
 		c.addPart(output, Manifest, input.BeginEpoch)
 	}
 	return nil

@@ -65,7 +65,7 @@ func (c *contents) retireNode(id model.NodeID, reason RetirementReason) {
 	delete(c.nodes, id)
 	c.retiredNodes[id] = reason
 	isOnNode := func(location Location) bool { return location.Node == id }
-	for _, part := range c.parts.local.Copy().Scan {
+	for _, part := range c.parts.byID.Copy().Scan {
 		if slices.ContainsFunc(part.Locations, isOnNode) {
 			updatedPart := *part
 			updatedPart.Locations = slices.DeleteFunc(slices.Clone(part.Locations), isOnNode)

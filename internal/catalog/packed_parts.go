@@ -87,6 +87,7 @@ const isInLogFlag = 256
 
 func appendVisibility(buffer []byte, part *Part) []byte {
 	var flags uint64
+	absence := part.GetAbsence()
 	if part.HasCommitEpochs {
 		flags |= hasCommitEpochsFlag
 	}
@@ -102,17 +103,17 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 	if part.ShardCount != 0 {
 		flags |= hasShardCountFlag
 	}
-	if part.Absence.FirstEpoch != 0 || part.Absence.EndEpoch != 0 || part.Absence.IsFinal ||
-		part.Absence.ResendEpoch != 0 || part.Absence.ReturnIndex != 0 || part.Absence.HasUntimedResend {
+	if absence.FirstEpoch != 0 || absence.EndEpoch != 0 || absence.IsFinal ||
+		absence.ResendEpoch != 0 || absence.ReturnIndex != 0 || absence.HasUntimedResend {
 		flags |= hasAbsenceFlag
 	}
-	if part.Absence.IsFinal {
+	if absence.IsFinal {
 		flags |= isFinalAbsenceFlag
 	}
-	if part.Absence.HasUntimedResend {
+	if absence.HasUntimedResend {
 		flags |= hasUntimedResendFlag
 	}
-	if len(part.Absence.EarlierRanges) > 0 {
+	if len(absence.EarlierRanges) > 0 {
 		flags |= hasEarlierAbsencesFlag
 	}
 	buffer = wire.AppendUvarints(buffer, flags, uint64(part.BeginEpoch-part.AllRowsEpoch),
@@ -124,10 +125,10 @@ func appendVisibility(buffer []byte, part *Part) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(part.ShardCount))
 	}
 	if flags&hasAbsenceFlag != 0 {
-		buffer = wire.AppendUvarints(buffer, uint64(part.Absence.FirstEpoch), uint64(part.Absence.EndEpoch),
-			uint64(part.Absence.ResendEpoch), part.Absence.ReturnIndex)
+		buffer = wire.AppendUvarints(buffer, uint64(absence.FirstEpoch), uint64(absence.EndEpoch),
+			uint64(absence.ResendEpoch), absence.ReturnIndex)
 	}
-	if ranges := part.Absence.EarlierRanges; len(ranges) > 0 {
+	if ranges := absence.EarlierRanges; len(ranges) > 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(len(ranges)))
 		for _, epochs := range ranges {
 			buffer = wire.AppendUvarints(buffer, uint64(epochs.FirstEpoch), uint64(epochs.EndEpoch))
@@ -149,15 +150,16 @@ func readVisibility(reader *wire.Reader, part *Part) {
 		part.ShardCount = int(reader.ReadUvarint())
 	}
 	if flags&hasAbsenceFlag != 0 {
-		part.Absence = Absence{
+		part.LastAbsence = &Absence{
 			FirstEpoch: model.EpochNumber(reader.ReadUvarint()), EndEpoch: model.EpochNumber(reader.ReadUvarint()),
 			ResendEpoch: model.EpochNumber(reader.ReadUvarint()), ReturnIndex: reader.ReadUvarint(),
 			HasUntimedResend: flags&hasUntimedResendFlag != 0, IsFinal: flags&isFinalAbsenceFlag != 0,
 		}
 	}
 	if flags&hasEarlierAbsencesFlag != 0 {
+		part.LastAbsence = new(part.GetAbsence())
 		for range reader.ReadCount() {
-			part.Absence.EarlierRanges = append(part.Absence.EarlierRanges,
+			part.LastAbsence.EarlierRanges = append(part.LastAbsence.EarlierRanges,
 				epochRange{model.EpochNumber(reader.ReadUvarint()), model.EpochNumber(reader.ReadUvarint())})
 		}
 	}

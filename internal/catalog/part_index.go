@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxSmallPartBytes is the size from which a rewritten part is not merged again.
+	// MaxSmallPartBytes is the size from which a rewritten part is merged again only by series.
 	MaxSmallPartBytes = 32 << 20
 
 	timeBucketNanos = int64(10 * time.Minute)
@@ -27,10 +27,9 @@ type partTree = btree.Map[model.PartID, *Part]
 type partIndex struct {
 	byID         *partTree
 	ended        map[model.PartID]*Part
-	local        *partTree // Parts that do not have exactly one copy, in the cold tier.
 	mergeable    *partTree // See ListMergeCandidates.
 	twin         *twinState
-	copies       map[model.CopyID]struct{}
+	copies       copySet
 	byDay        map[int64]*dayBucket // Parts with rows, by the time of their oldest record.
 	flushed      map[model.ShardID]partList
 	batchIndexes map[shardKey]partList
@@ -74,8 +73,8 @@ func (l partList) remove(part *Part, order partOrder) partList {
 
 func newPartIndex(twin *twinState) partIndex {
 	return partIndex{
-		byID: &partTree{}, local: &partTree{}, mergeable: &partTree{}, twin: twin,
-		ended: map[model.PartID]*Part{}, copies: map[model.CopyID]struct{}{},
+		byID: &partTree{}, mergeable: &partTree{}, twin: twin,
+		ended: map[model.PartID]*Part{}, copies: copySet{},
 		byDay: map[int64]*dayBucket{}, flushed: map[model.ShardID]partList{},
 		batchIndexes: map[shardKey]partList{},
 		histories:    map[model.ShardID]partList{},
@@ -86,6 +85,14 @@ func newPartIndex(twin *twinState) partIndex {
 func (x *partIndex) get(id model.PartID) *Part {
 	part, _ := x.byID.Get(id)
 	return part
+}
+
+// isLocal is false if p has exactly one copy, in the cold tier.
+func (p *Part) isLocal() bool { return len(p.Locations) != 1 || p.Locations[0].Tier != model.Cold }
+
+// scanLocal iterates over the parts that pass isLocal. Nearly all others are archived, so they need no index.
+func (x *partIndex) scanLocal(yield func(model.PartID, *Part) bool) {
+	x.byID.Scan(func(id model.PartID, part *Part) bool { return !part.isLocal() || yield(id, part) })
 }
 
 // selectByTime iterates over the parts with rows that overlap times, and over some others.
@@ -113,14 +120,12 @@ func (x *partIndex) replace(part *Part) {
 	}
 	if !part.IsLive() {
 		x.ended[part.ID] = part
-	} else if part.Kind == Flushed || part.Kind == Rewritten && part.SizeBytes < MaxSmallPartBytes && part.Level != FinalLevel {
+	} else if part.Kind == Flushed ||
+		part.Kind == Rewritten && part.SizeBytes < MaxSmallPartBytes && part.Level < HourLevel {
 		x.mergeable.Set(part.ID, part)
 	}
-	if len(part.Locations) != 1 || part.Locations[0].Tier != model.Cold {
-		x.local.Set(part.ID, part)
-	}
 	for _, location := range part.Locations {
-		x.copies[location.Copy] = struct{}{}
+		x.copies.add(location.Copy)
 	}
 	x.updateLists(part, partList.put)
 }
@@ -134,10 +139,9 @@ func (x *partIndex) remove(part *Part) {
 }
 
 func (x *partIndex) unindexEntry(part *Part) {
-	x.local.Delete(part.ID)
 	x.mergeable.Delete(part.ID)
 	for _, location := range part.Locations {
-		delete(x.copies, location.Copy)
+		x.copies.remove(location.Copy)
 	}
 }
 

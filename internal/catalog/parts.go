@@ -86,8 +86,9 @@ func (c *contents) addPart(part Part, kind PartKind, beginEpoch model.EpochNumbe
 	if kind == StreamHistory {
 		part.EndEpoch = c.findFirstEpoch(part.Log.Shard, part.Log.Through)
 	}
-	for _, segment := range part.Segments {
-		part.Times = part.Times.Union(segment.Times)
+	for index := range part.Segments {
+		part.Times = part.Times.Union(part.Segments[index].Times)
+		segmentNames.shareNames(&part.Segments[index])
 	}
 	for _, location := range part.Locations {
 		delete(c.reservations, location.Copy)

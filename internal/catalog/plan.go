@@ -53,7 +53,7 @@ func isVisible(part *Part, epoch *Epoch, layoutEpoch model.EpochNumber) bool {
 	if !part.IsLive() && (part.EndEpoch <= epoch.Number || (part.IsMerged && part.EndEpoch <= layoutEpoch)) {
 		return false
 	}
-	if part.Absence.includes(epoch.Number) {
+	if part.GetAbsence().includes(epoch.Number) {
 		return false
 	}
 	if part.IsOwnFlush() {

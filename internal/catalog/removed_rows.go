@@ -22,7 +22,7 @@ type RemovedRows struct {
 // canShareResends reports whether one resent row can equal a row of r and a different record of the absent part other.
 // If either part can have the resends of the other, their equal rows are one record.
 func (r *RemovedRows) canShareResends(other *Part) bool {
-	return r.AllRowsEpoch < other.Absence.ResendEpoch && other.AllRowsEpoch < r.ResendEpoch &&
+	return r.AllRowsEpoch < other.GetAbsence().ResendEpoch && other.AllRowsEpoch < r.ResendEpoch &&
 		slices.ContainsFunc(r.Segments, func(segment model.Segment) bool {
 			selector := Selector{Tenant: segment.Tenant, Signals: []model.Signal{segment.Signal}, Times: segment.Times}
 			return selector.Matches(other)

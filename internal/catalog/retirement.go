@@ -59,7 +59,7 @@ func (c *contents) checkEmpty(node *Node, hasCatalogReplica func(model.NodeID) b
 			replicaCount++
 		}
 	}
-	for _, part := range c.parts.local.Scan {
+	for _, part := range c.parts.scanLocal {
 		if !hasCopyOn(part, node.ID) {
 			continue
 		}
@@ -121,7 +121,7 @@ func (c *contents) describeLastCopies(node *Node, remains func(model.NodeID) boo
 	var rowCount int64
 	var times model.TimeRange
 	tenants := map[string]bool{}
-	for _, part := range c.parts.local.Scan {
+	for _, part := range c.parts.scanLocal {
 		if !hasCopyOn(part, node.ID) || part.IsMerged || part.IsInLog || slices.ContainsFunc(part.Locations, func(other Location) bool {
 			return other.Tier == model.Cold || remains(other.Node)
 		}) {
@@ -191,7 +191,7 @@ func (s *State) DescribePendingRepair(roles Roles, observations Observations) st
 		return ""
 	}
 	check := s.newCopyCheck(observations, min(s.getQuorumSize(), s.countHalfEmptyDisks()))
-	for _, part := range s.parts.local.Scan {
+	for _, part := range s.parts.scanLocal {
 		if check.lacksCopy(part, s.isMember) && len(part.Locations) > 0 {
 			return fmt.Sprintf("part=%d lacks a copy", part.ID)
 		}

@@ -90,7 +90,7 @@ func (c *contents) selectCommitEpochs(flushedPart *Part, pinnable []*Epoch) (sel
 func (s *State) IsMergeable(part *Part) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if part.Absence.FirstEpoch != 0 && !part.Absence.precedes(s.planMerge([]*Part{part}).Horizon) {
+	if part.GetAbsence().FirstEpoch != 0 && !part.GetAbsence().precedes(s.planMerge([]*Part{part}).Horizon) {
 		return false
 	}
 	return part.HasCommitEpochs ||

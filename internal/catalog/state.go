@@ -242,6 +242,8 @@ func (c *contents) applyCommand(command *Command, result *Result) (err error) {
 		err = c.updateAbsences(command.Absence)
 	case command.Archive != nil:
 		err = c.archiveParts(command.Archive)
+	case command.Unarchive != nil:
+		err = c.unarchiveParts(command.Unarchive)
 	case command.SplitManifest != nil:
 		err = c.splitManifest(command.SplitManifest)
 	case command.Import != nil:

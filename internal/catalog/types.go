@@ -168,11 +168,16 @@ type Location struct {
 	Node model.NodeID // Zero in the cold tier.
 }
 
-// Part is a manifest entry.
+// Part is a manifest entry. Parts are most of the catalog's memory, so the small fields are adjacent.
 type Part struct {
-	ID        model.PartID // Assigned by the command that commits the part.
-	Kind      PartKind
-	Level     uint8          // 0 for a flush; the mover defines higher levels.
+	ID       model.PartID // Assigned by the command that commits the part.
+	Kind     PartKind
+	Level    uint8 // 0 for a flush; the mover defines higher levels.
+	IsMerged bool  `cbor:",omitempty"` // The part has ended, and pinned epochs find its rows in other parts.
+	// IsInLog marks a flush whose entries the shard keeps in place of a third file. It ends with that file, an object
+	// or the merge, and needs model.Version070.
+	IsInLog bool `cbor:",omitempty"`
+
 	Log       model.LogRange // Flushed: the source entries. BatchIndex: the shard and the newest entry covered.
 	Times     model.TimeRange
 	Segments  []model.Segment
@@ -188,17 +193,22 @@ type Part struct {
 	EndEpoch   model.EpochNumber // Exclusive. Zero while the part is live.
 	CreatedAt  time.Duration     // Reading of the lease clock at commit.
 	Visibility
-	IsMerged bool `cbor:",omitempty"` // The part has ended, and pinned epochs find its rows in other parts.
-	// IsInLog marks a flush whose entries the shard keeps in place of a third file. It ends with that file, an object or the
-	// merge, and needs model.Version070.
-	IsInLog bool `cbor:",omitempty"`
 
-	Absence Absence `cbor:",omitzero"`
+	// LastAbsence is nil for nearly all parts, which saves them its memory. It is immutable. See GetAbsence.
+	LastAbsence *Absence `cbor:"Absence,omitempty"`
 }
 
 // FinalLevel is the Level of a part that is never merged: no merge can combine it with others within its memory, or the
 // cluster that wrote its object may still list that.
 const FinalLevel = math.MaxUint8
+
+// HourLevel and DayLevel are those of metrics that have been merged by series. Other merges stay below them.
+const HourLevel, DayLevel = FinalLevel - 2, FinalLevel - 1
+
+// HasOnlyMergedMetrics reports whether p is Rewritten, and has metrics.
+func (p *Part) HasOnlyMergedMetrics() bool {
+	return p.Kind == Rewritten && len(p.Segments) > 0 && p.Segments[0].Signal == model.Metrics
+}
 
 // IsOwnFlush reports whether p holds a range of this cluster's logs. An imported flush has an empty Log, and is visible
 // like a rewritten part.

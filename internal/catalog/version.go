@@ -21,7 +21,7 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.Version == 1 {
 		return 0
 	}
-	if c.PublishAnalysis != nil || c.Recover.discardsLog() || c.Flush.needsVersion070() {
+	if c.PublishAnalysis != nil || c.Unarchive != nil || c.Recover.discardsLog() || c.Flush.needsVersion070() {
 		return model.Version070
 	}
 	if c.Erasure != nil && c.Erasure.Progress != nil && len(c.Erasure.Progress.LabelMatches.Rules) > 0 {

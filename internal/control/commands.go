@@ -78,6 +78,11 @@ func (c *catalogAccess) CommitArchive(ctx context.Context, inputs []catalog.Part
 	return c.commit(ctx, catalog.Command{Archive: &catalog.ArchiveCommand{Inputs: inputs, Manifest: manifest}})
 }
 
+// Unarchive returns the parts of a manifest file to the catalog.
+func (c *catalogAccess) Unarchive(ctx context.Context, command catalog.ArchiveCommand) error {
+	return c.commit(ctx, catalog.Command{Unarchive: &command})
+}
+
 // SplitManifest commits command.
 func (c *catalogAccess) SplitManifest(ctx context.Context, command catalog.SplitManifestCommand) error {
 	return c.commit(ctx, catalog.Command{SplitManifest: &command})

@@ -44,7 +44,8 @@ type Options struct {
 // zero value is the product's behaviour.
 type Thresholds struct {
 	Archive          archive.Thresholds
-	SpreadsAtAnyRate bool // See shard.Options.
+	SpreadsAtAnyRate bool  // See shard.Options.
+	TargetPartBytes  int64 // See mover.Options.
 }
 
 func (o *Options) applyDefaults() error {

@@ -211,6 +211,7 @@ func (n *node) createStorage() (err error) {
 		MergeDelay:      tiers.MergeDelay, ScrubInterval: tiers.ScrubInterval,
 		RebalanceBytesPerSecond: int64(tiers.RebalanceBytesPerSecond), RefillDelay: tiers.RefillDelay,
 		ObjectScrubBytesPerSecond: int64(tiers.ObjectScrubBytesPerSecond),
+		TargetPartBytes:           n.options.Thresholds.TargetPartBytes,
 	})
 	n.archive = archive.New(archive.Options{
 		Catalog: n.control, Store: n.store, CacheBytes: n.getMemoryShare(manifestCachePercent),

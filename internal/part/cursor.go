@@ -48,6 +48,10 @@ type cursor struct {
 	timeNanos          int64
 	// metricName is one name in a merged block of metrics. Such blocks ascend by name, and those of a flush by origin.
 	metricName []byte
+
+	// In a layout of series.
+	divider    *serviceDivider
+	keyColumns keyColumns // Of block.
 }
 
 func newCursor(reader MergeInput, options *MergeOptions, inputs *inputMemory) *cursor {
@@ -130,6 +134,10 @@ func (c *cursor) advance(ctx context.Context) error {
 	if c.endRow == c.block.RowCount {
 		c.takePiece()
 	}
+	if c.options.Layout != OriginLayout {
+		c.startSeriesRun()
+		return nil
+	}
 	origins := c.block.FindColumn(block.ColumnOrigin, block.Bytes)
 	c.firstRow, c.origin = c.endRow, origins.GetBytes(c.endRow)
 	for c.endRow < c.block.RowCount && origins.Codes[c.endRow] == origins.Codes[c.firstRow] {
@@ -200,7 +208,11 @@ func (c *cursor) readBlock(ctx context.Context, blockIndex int) error {
 	} else {
 		c.bodies = nil // Only other rows of the block have bodies, and bodiesID is still that of the previous block.
 	}
-	return checkKeyColumns(c.block, model.CodeCorrupt)
+	if err := checkKeyColumns(c.block, model.CodeCorrupt); err != nil || c.options.Layout == OriginLayout {
+		return err
+	}
+	c.block = c.divider.sortBySeries(c.block, c.memory)
+	return nil
 }
 
 // selectRows returns the rows of a block that are selected and in the partition, and updates its oldest time.

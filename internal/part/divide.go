@@ -26,6 +26,7 @@ type serviceRange struct {
 // serviceDivider divides the rows of large services by a key, so that a query of few keys reads few blocks. The key is
 // the name of a metric, and the time of a span or log line. The zero value is ready, and reuses its buffers.
 type serviceDivider struct {
+	layout    Layout
 	names     pack.Interner
 	nameRanks []uint32 // By series code. Empty until a service of the current rows needs it.
 
@@ -50,10 +51,14 @@ func (d *serviceDivider) divideServices(source *block.Block, order []uint32) (ra
 		switch {
 		case rowCount < 2*minRows || isFlushOfMetrics:
 			ranges = append(ranges, serviceRange{firstRow: firstRow, endRow: firstRow + rowCount})
+		case d.layout != OriginLayout:
+			ranges = d.appendSeriesRanges(ranges, source, rows, firstRow)
 		case source.Signal == model.Metrics:
-			ranges = d.appendRanges(ranges, rows, firstRow, d.setNameKeys(source, rows), minRows)
+			ranges = d.appendRanges(ranges, rows, firstRow, d.setNameKeys(source, rows),
+				divideEqually(rowCount, minRows))
 		default:
-			ranges = d.appendRanges(ranges, rows, firstRow, d.setTimeKeys(source.GetTimes(), rows), minRows)
+			ranges = d.appendRanges(ranges, rows, firstRow, d.setTimeKeys(source.GetTimes(), rows),
+				divideEqually(rowCount, minRows))
 		}
 		firstRow += rowCount
 	}
@@ -96,9 +101,23 @@ func (d *serviceDivider) rankNames(series *block.Dictionary) {
 	}
 }
 
-// appendRanges divides rows, which start at firstRow, into ranges of consecutive d.keys and about equal size.
+// rangeRule reports whether the nonempty range of the rows [start, end) ends before a key with keyRowCount rows.
+type rangeRule func(start, end, keyRowCount int) bool
+
+// divideEqually returns the rule for ranges of about equal size, and at least minRows, in rowCount rows.
+func divideEqually(rowCount, minRows int) rangeRule {
+	return func(start, end, keyRowCount int) bool {
+		remainingCount := rowCount - start
+		targetCount := remainingCount / (remainingCount / minRows)
+		// A range also ends before a key that fills one by itself, so that a query of its other keys skips that one.
+		isComplete := end-start >= targetCount || keyRowCount >= minRows && end-start >= minRows/4
+		return isComplete && rowCount-end >= minRows
+	}
+}
+
+// appendRanges divides rows, which start at firstRow, into ranges of consecutive d.keys.
 func (d *serviceDivider) appendRanges(
-	ranges []serviceRange, rows []uint32, firstRow, keyCount, minRows int,
+	ranges []serviceRange, rows []uint32, firstRow, keyCount int, endsRange rangeRule,
 ) []serviceRange {
 	d.keyTable = block.Resize(d.keyTable, keyCount)
 	clear(d.keyTable)
@@ -107,12 +126,7 @@ func (d *serviceDivider) appendRanges(
 	}
 	starts, end := []int{0}, 0
 	for key, keyRowCount := range d.keyTable {
-		start := starts[len(starts)-1]
-		remainingCount := len(rows) - start
-		targetCount := remainingCount / (remainingCount / minRows)
-		// A range also ends before a key that fills one by itself, so that a query of its other keys skips that one.
-		isComplete := end-start >= targetCount || int(keyRowCount) >= minRows && end-start >= minRows/4
-		if isComplete && len(rows)-end >= minRows {
+		if start := starts[len(starts)-1]; start < end && end < len(rows) && endsRange(start, end, int(keyRowCount)) {
 			starts = append(starts, end)
 		}
 		d.keyTable[key], end = uint32(len(starts)-1), end+int(keyRowCount)

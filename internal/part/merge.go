@@ -55,6 +55,7 @@ type MergeOptions struct {
 	Select func(tenant string, signal model.Signal, service string) bool
 	// GetPartition returns the time partition that contains timeNanos. Nil selects one partition.
 	GetPartition func(timeNanos int64) model.TimeRange
+	Layout       Layout
 	// TargetBytes is the size from which an output ends. Zero selects 64 MiB.
 	TargetBytes int64
 	// BufferBytes limits the stored size of the blocks that are read ahead. The pending rows take up to twice as much,
@@ -73,13 +74,22 @@ type MergeOptions struct {
 func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit func(File) error) error {
 	options.TargetBytes = cmp.Or(options.TargetBytes, defaultTargetBytes)
 	options.BufferBytes = cmp.Or(options.BufferBytes, DefaultBufferBytes)
-	cursors, memory := make([]*cursor, len(inputs)), &inputMemory{reserve: options.Reserve}
+	memory, divider := &inputMemory{reserve: options.Reserve}, &serviceDivider{}
 	reads := newPrefetcher(ctx, options.BufferBytes)
 	defer reads.close()
+	var cursors []*cursor
 	for index, input := range inputs {
-		cursors[index] = newCursor(input, &options, memory)
-		cursors[index].prefetcher = reads
-		cursors[index].bodiesID, cursors[index].inputCount = uint32(index), uint32(len(inputs))
+		current := newCursor(input, &options, memory)
+		current.prefetcher, current.divider = reads, divider
+		current.bodiesID, current.inputCount = uint32(index), uint32(len(inputs))
+		chains := []*cursor{current}
+		if options.Layout != OriginLayout {
+			var err error
+			if chains, err = current.divideIntoChains(ctx); err != nil {
+				return err
+			}
+		}
+		cursors = append(cursors, chains...)
 	}
 	defer func() {
 		for _, current := range cursors {
@@ -88,7 +98,7 @@ func Merge(ctx context.Context, inputs []MergeInput, options MergeOptions, emit 
 	}()
 	m := merger{
 		targetBytes: options.TargetBytes, emit: emit, pending: block.NewBuilder("", model.Metrics),
-		bodies: bodySources{}, bufferBytes: options.BufferBytes,
+		bodies: bodySources{}, bufferBytes: options.BufferBytes, layout: options.Layout,
 	}
 	m.cursors = cursors
 	m.yield = func() error { return admission.Yield(ctx) }
@@ -134,6 +144,9 @@ type merger struct {
 	key           rowKey // Of the last run.
 	origin        []byte // Of the last run.
 	output        *writer
+
+	layout     Layout
+	lastSeries seriesKey // The greatest of pending, in a layout of series.
 }
 
 // mergePass merges the remaining rows of a partition, except for those of the inputs that it defers.
@@ -187,6 +200,9 @@ func (m *merger) isPendingComplete(run *cursor) bool {
 }
 
 func (m *merger) addRun(ctx context.Context, run *cursor) error {
+	if m.layout != OriginLayout {
+		return m.addSeriesRun(run)
+	}
 	minOutputBytes := m.targetBytes
 	if run.key.tenant != m.key.tenant || run.key.signal != m.key.signal {
 		minOutputBytes = 0
@@ -223,7 +239,7 @@ func (m *merger) addRun(ctx context.Context, run *cursor) error {
 func (m *merger) getOutput() *writer {
 	if m.output == nil {
 		m.output = newWriter(m.yield)
-		m.output.isMerge = true
+		m.output.isMerge, m.output.layout = true, m.layout
 	}
 	return m.output
 }

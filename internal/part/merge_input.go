@@ -16,6 +16,8 @@ type MergeInput struct {
 	KeepsCommitEpochs bool
 	// CommitEpochs converts the log indexes of a flushed part. It is empty for a merged part.
 	CommitEpochs model.CommitEpochs
+	// HasSeriesLayout is true for an output of SeriesLayout. It saves a read of its keys.
+	HasSeriesLayout bool
 }
 
 // positionColumns place a row in commit order. A part has at most one of them.

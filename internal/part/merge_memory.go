@@ -15,6 +15,8 @@ type inputMemory struct {
 func (c *cursor) reserveBlock(blockBytes int64) (bool, error) {
 	if blockBytes > oversizedBlockBytes {
 		blockBytes *= oversizedCopyCount
+	} else if c.options.Layout != OriginLayout && !c.reader.HasSeriesLayout {
+		blockBytes *= permutedBlockCopies
 	}
 	if blockBytes <= c.reservedBytes { // The arena keeps its size.
 		return true, nil

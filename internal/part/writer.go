@@ -33,6 +33,7 @@ type writer struct {
 	hasOneSourcePerSignal bool // appendRows is called once for each tenant and signal.
 
 	isMerge           bool
+	layout            Layout
 	hasOversizedBlock bool // The buffers of the encoder have grown too large to keep.
 }
 
@@ -64,6 +65,7 @@ func (w *writer) appendRows(source *block.Block, bodies bodySources) error {
 	order, hasDistinctSeries := source.ComputeSortOrder(memory)
 	w.encoder.hasDistinctSeries = hasDistinctSeries
 	w.seriesIndexes.startSource(source, hasDistinctSeries && w.hasOneSourcePerSignal)
+	w.divider.layout = w.layout
 	ranges := w.divider.divideServices(source, order)
 	source = source.Permute(order, memory)
 	offsets := measureRows(source, bodies, &w.sorted)

@@ -246,7 +246,7 @@ func (m *resendModel) acceptLostObjects() {
 // returnParts gives the abandoned and the damaged parts their copies back, unless their loss is final.
 func (m *resendModel) returnParts() {
 	for id, locations := range m.formerLocations {
-		if entry := m.leader.state.GetPart(id); entry != nil && !entry.Absence.IsFinal {
+		if entry := m.leader.state.GetPart(id); entry != nil && !entry.GetAbsence().IsFinal {
 			m.setLocations(id, locations)
 			m.mustCommit(m.t, catalog.Command{Absence: &catalog.AbsenceCommand{Returned: []model.PartID{id}}})
 		}

@@ -226,7 +226,8 @@ func TestResendMakesOnlyTheAbsenceOfItsMissingRowsFinal(t *testing.T) {
 		cluster.mustCommit(t, catalog.Command{Absence: &catalog.AbsenceCommand{Returned: ids[:2]}})
 		first, second := cluster.catalog.GetPart(ids[0]), cluster.catalog.GetPart(ids[1])
 		if !first.IsAbsent() || second.IsAbsent() {
-			t.Errorf("absences=%+v and %+v, expected that only the second part returns", first.Absence, second.Absence)
+			t.Errorf("absences=%+v and %+v, expected that only the second part returns", first.GetAbsence(),
+				second.GetAbsence())
 		}
 	})
 }

@@ -84,7 +84,9 @@ func (s *Store) findAndCommitLosses(
 // commitAbsences looks up each object once more, since a node remembers a loss. It reports whether one has returned.
 // isFinal is that of catalog.Absence.
 func (s *Store) commitAbsences(ctx context.Context, lost lostParts, isFinal bool) (hasReturned bool, err error) {
-	parts := slices.DeleteFunc(slices.Clone(lost.parts), func(entry *catalog.Part) bool { return entry.Absence.IsFinal })
+	parts := slices.DeleteFunc(slices.Clone(lost.parts), func(entry *catalog.Part) bool {
+		return entry.GetAbsence().IsFinal
+	})
 	chunkSize := maxAbsenceCount
 	if lost.unarchive != nil { // The file has one tenant, and its parts get other IDs.
 		chunkSize = len(lost.unarchive.Inputs)
@@ -94,7 +96,7 @@ func (s *Store) commitAbsences(ctx context.Context, lost lostParts, isFinal bool
 		command := catalog.AbsenceCommand{Unarchive: lost.unarchive, IsFinal: isFinal}
 		for index, entry := range chunk {
 			hasReturned = hasReturned || exists[index]
-			isReturning := entry.Absence.ReturnIndex != 0
+			isReturning := entry.GetAbsence().ReturnIndex != 0
 			if exists[index] && entry.IsAbsent() && !isReturning {
 				command.Returned = append(command.Returned, entry.ID)
 			} else if !exists[index] && (!entry.IsAbsent() || isReturning || isFinal) {
@@ -134,7 +136,9 @@ func (s *Store) checkObjects(ctx context.Context, parts []*catalog.Part) (exists
 
 // ListOmittedParts returns the parts with a final absence whose objects exist.
 func (s *Store) ListOmittedParts(ctx context.Context) (omittedParts []*catalog.Part, _ error) {
-	parts := s.Catalog.State().ListParts(func(entry *catalog.Part) bool { return entry.IsLive() && entry.Absence.IsFinal })
+	parts := s.Catalog.State().ListParts(func(entry *catalog.Part) bool {
+		return entry.IsLive() && entry.GetAbsence().IsFinal
+	})
 	exists, err := s.checkObjects(ctx, parts)
 	for index, entry := range parts {
 		if exists[index] {

@@ -75,6 +75,7 @@ type partSource struct {
 	// ranges, if set, caches what is read from the object store and, with cachesRemoteFiles, from other nodes.
 	ranges            *RangeCache
 	cachesRemoteFiles bool
+	readsPages        bool // Those reads are of aligned ranges of WholePartBytes, because their neighbors follow.
 	// With readsDamagedCopy, a range that no intact copy can supply comes from damagedCopy, until it is in corruptRanges.
 	readsDamagedCopy bool
 	damagedCopy      atomic.Pointer[catalog.Location]
@@ -84,7 +85,10 @@ type partSource struct {
 // OpenPart returns a reader that follows the part's copies as they move. It reads the local copy, another node's or
 // the object, fails over between them, and has corrupt copies repaired. Part indexes are cached.
 func (s *Store) OpenPart(ctx context.Context, entry *catalog.Part) (*part.Reader, error) {
-	return s.openSource(ctx, &partSource{store: s, entry: entry, ranges: s.coldRanges, readsDamagedCopy: true})
+	return s.openSource(ctx, &partSource{
+		store: s, entry: entry, ranges: s.coldRanges, readsDamagedCopy: true,
+		readsPages: entry.Level == catalog.HourLevel || entry.Level == catalog.DayLevel,
+	})
 }
 
 // OpenUncachedPart is OpenPart for a survey of many parts, which must not displace the indexes of queries from the caches.
@@ -94,7 +98,9 @@ func (s *Store) OpenUncachedPart(ctx context.Context, entry *catalog.Part) (*par
 
 // OpenMergeInput is OpenPart, but reads no damaged copy, and caches all remote reads in ranges unless that is nil.
 func (s *Store) OpenMergeInput(ctx context.Context, entry *catalog.Part, ranges *RangeCache) (*part.Reader, error) {
-	return s.openSource(ctx, &partSource{store: s, entry: entry, ranges: ranges, cachesRemoteFiles: true})
+	return s.openSource(ctx, &partSource{
+		store: s, entry: entry, ranges: ranges, cachesRemoteFiles: true, readsPages: entry.HasOnlyMergedMetrics(),
+	})
 }
 
 func (s *Store) openSource(ctx context.Context, source *partSource) (*part.Reader, error) {
@@ -158,14 +164,7 @@ func (p *partSource) ReadRange(ctx context.Context, offset, length int64) (data 
 		tier = model.Cold
 	}
 	if p.ranges != nil && !isLocal && (p.cachesRemoteFiles || tier == model.Cold) {
-		key := p.getCachedRange(offset, length)
-		data, err = p.ranges.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
-			data, err := p.fetchRange(ctx, current.Locations, key.offset, key.length)
-			return data, key.length, err
-		})
-		if err == nil {
-			data = data[offset-key.offset:][:length:length]
-		}
+		data, err = p.readCachedRange(ctx, current.Locations, offset, length)
 	} else {
 		data, err = p.fetchRange(ctx, current.Locations, offset, length)
 	}
@@ -297,11 +296,37 @@ func (p *partSource) fetchCopy(ctx context.Context, location catalog.Location, o
 	return data, err
 }
 
-func (p *partSource) getCachedRange(offset, length int64) byteRange {
-	if p.entry.SizeBytes <= WholePartBytes {
-		offset, length = 0, p.entry.SizeBytes
+// listCachedRanges returns the consecutive keys of p.ranges that cover a range.
+func (p *partSource) listCachedRanges(offset, length int64) (keys []byteRange) {
+	if p.entry.SizeBytes > WholePartBytes && (!p.readsPages || length > WholePartBytes) {
+		return []byteRange{{p.entry.ID, offset, length}}
 	}
-	return byteRange{part: p.entry.ID, offset: offset, length: length}
+	for start := offset - offset%WholePartBytes; start < offset+length; start += WholePartBytes {
+		keys = append(keys, byteRange{p.entry.ID, start, min(WholePartBytes, p.entry.SizeBytes-start)})
+	}
+	return keys
+}
+
+func (p *partSource) readCachedRange(
+	ctx context.Context, locations []catalog.Location, offset, length int64,
+) (data []byte, _ error) {
+	for _, key := range p.listCachedRanges(offset, length) {
+		page, err := p.ranges.GetOrCompute(ctx, key, func(ctx context.Context) ([]byte, int64, error) {
+			page, err := p.fetchRange(ctx, locations, key.offset, key.length)
+			return page, key.length, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		// The result has no spare capacity, so that no append writes to a cached page.
+		page = slices.Clip(page[max(offset-key.offset, 0):min(offset+length-key.offset, key.length)])
+		if data == nil {
+			data = page
+		} else {
+			data = append(data, page...)
+		}
+	}
+	return data, nil
 }
 
 // ReportCorruption implements part.RepairingSource. Each holder verifies its copy, and refuses reads of a damaged one
@@ -310,7 +335,9 @@ func (p *partSource) ReportCorruption(ctx context.Context, offset, length int64)
 	p.store.Logger.Warn("a read failed its checksum", "part", p.entry.ID, "offset", offset, "length", length)
 	p.corruptRanges.Store(byteRange{p.entry.ID, offset, length}, struct{}{})
 	if p.ranges != nil {
-		p.ranges.Remove(p.getCachedRange(offset, length))
+		for _, key := range p.listCachedRanges(offset, length) {
+			p.ranges.Remove(key)
+		}
 	}
 	p.store.Bucket.QueueObjectVerification(p.getCurrentEntry())
 	var group sync.WaitGroup

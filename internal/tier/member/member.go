@@ -29,6 +29,7 @@ type Catalog interface {
 	CommitRewrite(ctx context.Context, inputs []model.PartID, outputs []catalog.Part) error
 	Relocate(ctx context.Context, part model.PartID, add []catalog.Location, remove []model.CopyID) error
 	UpdateAbsences(ctx context.Context, command catalog.AbsenceCommand) error
+	Unarchive(ctx context.Context, command catalog.ArchiveCommand) error
 	ConfirmDeleted(ctx context.Context, copies []model.CopyID) error
 }
 

@@ -62,7 +62,8 @@ func (m *Mover) updateAbsences(ctx context.Context, isLossAccepted bool) (object
 func (m *Mover) listOmittedParts() (parts []*catalog.Part) {
 	if candidates := m.omittedParts.Load(); candidates != nil {
 		for _, candidate := range *candidates {
-			if entry := m.Catalog.State().GetPart(candidate.ID); entry != nil && entry.IsLive() && entry.Absence.IsFinal {
+			if entry := m.Catalog.State().GetPart(candidate.ID); entry != nil && entry.IsLive() &&
+				entry.GetAbsence().IsFinal {
 				parts = append(parts, entry)
 			}
 		}

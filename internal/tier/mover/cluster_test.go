@@ -299,6 +299,10 @@ func (c *testCluster) UpdateAbsences(_ context.Context, command catalog.AbsenceC
 	return c.commit(catalog.Command{Absence: &command})
 }
 
+func (c *testCluster) Unarchive(_ context.Context, command catalog.ArchiveCommand) error {
+	return c.commit(catalog.Command{Unarchive: &command})
+}
+
 func (c *testCluster) ConfirmDeleted(_ context.Context, copies []model.CopyID) error {
 	return c.commit(catalog.Command{ConfirmDeleted: &catalog.ConfirmDeletedCommand{Copies: copies}})
 }

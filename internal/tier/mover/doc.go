@@ -10,9 +10,9 @@
 //
 // The node with the lowest ID among those that are up and not lost is the planner. It derives jobs from the catalog,
 // has no durable state, and plans a failed job again within 30 s. Only it reports the metrics of jobs, whose reason
-// label is flushed, small_parts, retention, repair, age, drain, eviction, upload, refill or rebalance. A rebalance
-// starts when a node with the right role or in another zone is available, or when a node has less than 75% of its share
-// of a tier.
+// label is flushed, small_parts, retention, repair, age, drain, eviction, upload, refill, rebalance, metric_hour,
+// metric_day or unarchive. A rebalance starts when a node with the right role or in another zone is available, or when
+// a node has less than 75% of its share of a tier.
 //
 // # Merges
 //
@@ -22,7 +22,8 @@
 // outputs of an overdue merge. Windows grow with age: by default 1 h for the first day, 6 h until day 4, and then 24 h.
 // Shorter tier ages shorten them, down to 5 s.
 //
-// A part of 32 MiB is final, as is one whose index exceeds half of what a merge may open.
+// A part of 32 MiB is not small, nor is one whose index exceeds half of what a merge may open. Only metrics are merged
+// beyond that, by hour and by day: see plan_series.go.
 // Smaller parts of one window and tier are merged when they total 64 MiB, when 16 have been
 // rewritten equally often, or when the window has ended and stayed unchanged for a quarter of its length. Small parts
 // that were restored after a pin are not merged until it ends. A merge reserves memory for one decoded block per input,

@@ -46,7 +46,7 @@ func (m *Mover) estimateMergeBytes(task *mergeTask) (totalBytes, blockBytes int6
 		}
 		blockBytes, rawBytes = blockBytes+min(inputBytes, meanBlockBytes), rawBytes+inputBytes
 		indexBytes += indexExpansionFactor * entry.TailBytes
-		if isCachedInMerge(entry, task.Policy) {
+		if task.isCached(entry) {
 			cachedBytes += entry.SizeBytes
 		}
 	}

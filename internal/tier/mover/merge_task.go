@@ -48,6 +48,12 @@ type mergeTask struct {
 	DefersUploads bool `cbor:",omitempty"`
 	// MaxPause is the time from its receipt during which the task pauses while its node is behind.
 	MaxPause time.Duration `cbor:",omitempty"`
+	// SeriesLevel is the seriesStage.level of a series merge, and otherwise zero.
+	SeriesLevel uint8 `cbor:",omitempty"`
+}
+
+var layoutsByLevel = map[uint8]part.Layout{
+	catalog.HourLevel: part.SeriesLayout, catalog.DayLevel: part.TimedSeriesLayout,
 }
 
 func (t *mergeTask) containsKey(tenant string, signal model.Signal, service string) bool {
@@ -65,12 +71,13 @@ func (t *mergeTask) mergeRows(
 		entry := t.Inputs[index]
 		inputs[index] = part.MergeInput{
 			Reader: reader, KeepsCommitEpochs: entry.KeepsCommitEpochs(t.Horizon),
-			CommitEpochs: t.CommitEpochs[entry.ID],
+			CommitEpochs: t.CommitEpochs[entry.ID], HasSeriesLayout: entry.Level == catalog.HourLevel,
 		}
 		for _, info := range reader.ListBlocks() {
 			shortestAges[t.Policy.getShortestAge(info.Tenant)] = true
 		}
 	}
+	options.Layout = layoutsByLevel[t.SeriesLevel]
 	for shortestAge := range shortestAges {
 		options.Select = func(tenant string, signal model.Signal, service string) bool {
 			return t.containsKey(tenant, signal, service) && t.Policy.getShortestAge(tenant) == shortestAge &&
@@ -84,14 +91,13 @@ func (t *mergeTask) mergeRows(
 	return nil
 }
 
-// openInputs caches the remote reads of an input that spans several windows, because a merge reads it once per window.
-func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part, policy agePolicy) ([]*part.Reader, error) {
-	ranges := tier.NewRangeCache(m.getTaskBytes() * 5 / 4)
+func (m *Mover) openInputs(ctx context.Context, task *mergeTask) ([]*part.Reader, error) {
+	inputs, ranges := task.Inputs, tier.NewRangeCache(m.getTaskBytes()*5/4)
 	readers := make([]*part.Reader, len(inputs))
 	return readers, admission.ForEach(ctx, len(inputs), openConcurrency,
 		func(ctx context.Context, index int) (err error) {
 			var inputRanges *tier.RangeCache
-			if isCachedInMerge(inputs[index], policy) {
+			if task.isCached(inputs[index]) {
 				inputRanges = ranges
 			}
 			readers[index], err = m.store.OpenMergeInput(ctx, inputs[index], inputRanges)
@@ -99,8 +105,11 @@ func (m *Mover) openInputs(ctx context.Context, inputs []*catalog.Part, policy a
 		})
 }
 
-func isCachedInMerge(entry *catalog.Part, policy agePolicy) bool {
-	return policy.spansWindows(entry) || (entry.GetTier() == model.Cold && entry.SizeBytes <= tier.WholePartBytes)
+// isCached reports whether the remote reads of an input are cached. A merge reads it once per window, and a series
+// merge reads its keys first.
+func (t *mergeTask) isCached(entry *catalog.Part) bool {
+	return t.SeriesLevel != 0 || t.Policy.spansWindows(entry) ||
+		(entry.GetTier() == model.Cold && entry.SizeBytes <= tier.WholePartBytes)
 }
 
 // isColdMerge reports whether a merge cannot proceed without the bucket, and replaces no flushed part.
@@ -114,7 +123,7 @@ func isColdMerge(inputs []*catalog.Part) bool {
 func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []catalog.Part, err error) {
 	ctx = admission.WithPauses(ctx, task.MaxPause)
 	slots := m.mergeSlots
-	if isColdMerge(task.Inputs) {
+	if isColdMerge(task.Inputs) || task.SeriesLevel != 0 {
 		slots = m.coldMergeSlots
 	}
 	if err := slots.Acquire(ctx, 1); err != nil {
@@ -133,14 +142,14 @@ func (m *Mover) runMergeTask(ctx context.Context, task mergeTask) (outputs []cat
 func (m *Mover) mergeAndStore(
 	ctx context.Context, task *mergeTask, memory *inputAccount, afterMerge func(),
 ) ([]catalog.Part, error) {
-	readers, err := m.openInputs(ctx, task.Inputs, task.Policy)
+	readers, err := m.openInputs(ctx, task)
 	if err != nil {
 		return nil, err
 	}
-	var outputLevel uint8
+	outputLevel := task.SeriesLevel
 	limits := outputLimits{uploadDeadline: time.Now().Add(m.options.ColdWriteDuration), defersUploads: task.DefersUploads}
 	for _, entry := range task.Inputs {
-		if outputLevel = max(outputLevel, min(entry.Level, catalog.FinalLevel-2)+1); entry.IsImportedFlush() {
+		if outputLevel = max(outputLevel, min(entry.Level, catalog.HourLevel-2)+1); entry.IsImportedFlush() {
 			outputLevel = catalog.FinalLevel // That level marks the restored parts.
 		}
 		if entry.Kind == catalog.Rewritten {

@@ -80,7 +80,7 @@ type Mover struct {
 	pacingTaskBytes int64
 
 	mergeSlots      *semaphore.Weighted
-	coldMergeSlots  *semaphore.Weighted           // Apart from mergeSlots, which a slow bucket must not occupy.
+	coldMergeSlots  *semaphore.Weighted           // For the merges that must not occupy mergeSlots: cold, or by series.
 	movingParts     sync.Map                      // The PartIDs of the moves that this node is executing.
 	peerAges        sync.Map                      // By NodeID, the tierAges of the other nodes. Only the planner has them.
 	limits          atomic.Pointer[pacing.Limits] // The last result of fetchLimits.

@@ -27,15 +27,15 @@ const (
 // getTaskBytes returns the input size of one merge task. A larger rewrite is split over several nodes.
 func (m *Mover) getTaskBytes() int64 { return 2 * m.options.TargetPartBytes }
 
-// isSmall reports whether a rewritten part is worth merging again. Any other part is never rewritten.
+// isSmall reports whether a rewritten part is worth merging again. Only a series merge rewrites another.
 // Any two small parts must fit the limits of takeInputs, because a compaction waits for their merge.
 func (m *Mover) isSmall(entry *catalog.Part) bool {
 	return entry.Kind == catalog.Rewritten && len(entry.Segments) == 1 &&
 		entry.SizeBytes < min(m.options.TargetPartBytes/4, catalog.MaxSmallPartBytes) &&
-		entry.TailBytes <= m.getMaxTailBytes()/2 && entry.Level != catalog.FinalLevel
+		entry.TailBytes <= m.getMaxTailBytes()/2 && entry.Level < catalog.HourLevel
 }
 
-// mergeGroup identifies the small parts that can become one part.
+// mergeGroup identifies the rewritten parts that can become one part.
 type mergeGroup struct {
 	tenant string
 	signal model.Signal
@@ -48,9 +48,18 @@ type mergeGroup struct {
 }
 
 func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
+	return p.groupMergeableParts(p.selectLiveParts(p.isSmall), func(entry *catalog.Part) model.TimeRange {
+		return p.policy.getWindow(p.policy.getShortestAge(entry.Segments[0].Tenant), entry.Times.Start)
+	})
+}
+
+// groupMergeableParts omits those of the rewritten parts that no merge may take.
+func (p *pass) groupMergeableParts(
+	parts []*catalog.Part, getWindow func(*catalog.Part) model.TimeRange,
+) map[mergeGroup][]*catalog.Part {
 	groups, state := map[mergeGroup][]*catalog.Part{}, p.Catalog.State()
 	point, absenceEpochs := state.GetRestorePoint(), p.listAbsenceEpochs()
-	for _, entry := range p.selectLiveParts(p.isSmall) {
+	for _, entry := range parts {
 		segment := &entry.Segments[0]
 		// A resend needs the first epoch of such a part to tell resent rows from those that had not expired.
 		hasExpiredTimes := entry.Times.Start < state.GetExpiredTimes(segment.Tenant)[segment.Signal]
@@ -58,8 +67,7 @@ func (p *pass) groupSmallParts() map[mergeGroup][]*catalog.Part {
 			continue
 		}
 		group := mergeGroup{
-			segment.Tenant, segment.Signal,
-			p.policy.getWindow(p.policy.getShortestAge(segment.Tenant), entry.Times.Start),
+			segment.Tenant, segment.Signal, getWindow(entry),
 			p.getRequiredTier(entry, p.policy),
 			point.Includes(entry),
 			sort.Search(len(absenceEpochs), func(index int) bool { return absenceEpochs[index] > entry.AllRowsEpoch }),

@@ -40,11 +40,15 @@ const (
 	reasonRebalance reason = "rebalance"
 	reasonUpload    reason = "upload" // Add the object of a hot or warm part.
 	reasonRefill    reason = "refill" // Add a file to a part that has an object.
+
+	reasonMetricHour reason = "metric_hour" // Merge the metrics of an hour by series.
+	reasonMetricDay  reason = "metric_day"
+	reasonUnarchive  reason = "unarchive" // Return archived metrics to the catalog for those merges.
 )
 
 var reasons = []reason{
 	reasonFlushed, reasonSmall, reasonRetention, reasonAge, reasonRepair, reasonEviction, reasonDrain, reasonRebalance,
-	reasonUpload, reasonRefill,
+	reasonUpload, reasonRefill, reasonMetricHour, reasonMetricDay, reasonUnarchive,
 }
 
 // jobClass groups the jobs that share a concurrency limit.
@@ -100,6 +104,8 @@ type planner struct {
 	plannedLimits atomic.Pointer[pacing.Limits] // The last result of computeLimits.
 	splitMutex    sync.Mutex                    // See splitInTurn.
 	workerTurn    *semaphore.Weighted           // Orders the tasks that wait for a worker.
+	// examinedManifests has the PartIDs of the manifest files that unarchiveMetrics has read.
+	examinedManifests sync.Map
 
 	mutex        sync.Mutex
 	running      map[partKey]*job
@@ -112,7 +118,7 @@ type planner struct {
 	estimator    pacing.Estimator
 
 	rebalanceBudget, uploadBudget transferBudget
-	ageBudget                     transferBudget
+	ageBudget, seriesBudget       transferBudget
 	uploadFailure                 failure // Counts the consecutive failures of all uploads.
 	hasBucketJobFailed            bool    // Of the last job with usesBucket that has ended.
 	// downSince has the lease time at which this node has first seen each node down or lost.
@@ -229,6 +235,7 @@ func (p *planner) runCompletePass(ctx context.Context) (isUrgent bool) {
 	current.planRetention()
 	current.planMerges()
 	current.planMoves()
+	current.planSeriesMerges()
 	current.advanceCompactions()
 	for _, reason := range reasons {
 		p.metrics.backlogBytes.WithLabelValues(string(reason)).Set(float64(current.backlogBytes[reason]))

@@ -14,7 +14,7 @@ import (
 
 func (m *Mover) listReturningParts() []*catalog.Part {
 	return m.Catalog.State().ListParts(func(entry *catalog.Part) bool {
-		return entry.IsLive() && entry.Absence.ReturnIndex != 0
+		return entry.IsLive() && entry.GetAbsence().ReturnIndex != 0
 	})
 }
 
@@ -28,7 +28,7 @@ func (m *Mover) resolveReturningParts(ctx context.Context, parts []*catalog.Part
 		entry := parts[index]
 		command := catalog.AbsenceCommand{Lost: []model.PartID{entry.ID}, IsFinal: true}
 		if isAccepted {
-			compared := &catalog.ComparedPart{ID: entry.ID, ReturnIndex: entry.Absence.ReturnIndex}
+			compared := &catalog.ComparedPart{ID: entry.ID, ReturnIndex: entry.GetAbsence().ReturnIndex}
 			command = catalog.AbsenceCommand{Compared: compared}
 		}
 		err = m.Catalog.UpdateAbsences(ctx, command)
@@ -50,8 +50,8 @@ func (m *Mover) deleteRemovedRows(ctx context.Context) error {
 
 // listAbsenceEpochs returns the distinct catalog.Absence.FirstEpoch of the final absences, in ascending order.
 func (p *pass) listAbsenceEpochs() (epochs []model.EpochNumber) {
-	for _, entry := range p.selectLiveParts(func(entry *catalog.Part) bool { return entry.Absence.IsFinal }) {
-		epochs = append(epochs, entry.Absence.FirstEpoch)
+	for _, entry := range p.selectLiveParts(func(entry *catalog.Part) bool { return entry.GetAbsence().IsFinal }) {
+		epochs = append(epochs, entry.GetAbsence().FirstEpoch)
 	}
 	slices.Sort(epochs)
 	return slices.Compact(epochs)

@@ -32,7 +32,12 @@ func (p *planner) rewriteParts(
 	taskOutputs := make([][]catalog.Part, len(tasks))
 	plan := p.Catalog.State().PlanMerge(inputs)
 	histories := make([]catalog.Part, len(plan.Histories))
-	group, _ := admission.NewGroup(ctx) // After a failure the other tasks finish, so that their outputs are abandoned.
+	// After a failure the running tasks finish, so that their outputs are abandoned.
+	group, groupContext := admission.NewGroup(ctx)
+	_, isSeriesMerge := findSeriesStage(class.reason)
+	if isSeriesMerge {
+		group.SetLimit(p.getSeriesTaskConcurrency())
+	}
 	group.Go(func() error {
 		return admission.ForEach(ctx, len(histories), openConcurrency,
 			func(ctx context.Context, index int) (err error) {
@@ -44,6 +49,9 @@ func (p *planner) rewriteParts(
 	for index, task := range tasks {
 		task.Horizon, task.CommitEpochs, task.DefersUploads = plan.Horizon, plan.CommitEpochs, defersUploads
 		group.Go(func() (err error) {
+			if err := groupContext.Err(); err != nil {
+				return err
+			}
 			taskOutputs[index], err = p.dispatchTask(ctx, task, sumSizes(inputs)/int64(len(tasks)), pauseDeadline)
 			if err == nil && class.reason == reasonFlushed {
 				p.mutex.Lock()
@@ -60,7 +68,9 @@ func (p *planner) rewriteParts(
 		err = model.Errorf(model.CodeCorrupt, "the merge of parts=%v has no output", listPartIDs(inputs))
 	}
 	if err == nil {
-		markIfUnreduced(inputs, outputs, policy)
+		if !isSeriesMerge {
+			markIfUnreduced(inputs, outputs, policy)
+		}
 		err = p.Catalog.CommitMerge(ctx, catalog.RewriteCommand{
 			Inputs: listPartIDs(inputs), Outputs: outputs, Horizon: plan.Horizon, Histories: histories,
 		})
@@ -100,6 +110,9 @@ func (p *planner) expireTenants(ctx context.Context, task mergeTask) error {
 func (p *planner) splitInTurn(
 	ctx context.Context, class jobClass, inputs []*catalog.Part, policy agePolicy,
 ) ([]mergeTask, error) {
+	if stage, isSeriesMerge := findSeriesStage(class.reason); isSeriesMerge {
+		return p.splitSeriesMerge(ctx, stage, inputs, policy)
+	}
 	if class.reason == reasonFlushed && p.computeTaskCount(inputs, policy) > 1 &&
 		!slices.ContainsFunc(inputs, p.Catalog.State().IsReadFromObject) {
 		p.splitMutex.Lock()
@@ -119,7 +132,7 @@ func (p *planner) splitRewrite(ctx context.Context, inputs []*catalog.Part, poli
 	if taskCount == 1 {
 		return tasks, nil
 	}
-	readers, err := p.openInputs(ctx, inputs, policy)
+	readers, err := p.openInputs(ctx, &tasks[0])
 	if err != nil {
 		return nil, err
 	}
