@@ -20,7 +20,7 @@ func main() {
 		newAllCommand(), newInvestigationsCommand(), newLoadCommand(), newIngestCommand(), newReadsCommand(),
 		newSoakCommand(), newStormCommand(), newCatalogCommand(), newBurstCommand(), newSenderCommand(),
 		newOverloadCommand(), newAggregationsCommand(), newZoneCommand(), newSteadyCommand(), newMonitorCommand(),
-		newCountCommand(),
+		newCountCommand(), newHistoryCommand(),
 	)
 	err := root.ExecuteContext(ctx)
 	stop()
