@@ -59,14 +59,11 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 
 // waitIfDegraded takes the turn of a search that will read raw records, because it has degradation to explain.
 func (a *detectionStage) waitIfDegraded(ctx context.Context) error {
-	isDegraded := false
-	for service := range a.scope.IterateNotable() {
-		isDegraded = isDegraded || hasDefiniteSymptom(service)
-	}
-	if !isDegraded {
+	degradedCount := len(a.scope.SelectNotable(hasDefiniteSymptom))
+	if degradedCount == 0 {
 		return nil
 	}
-	return waitForTurn(ctx, false)
+	return waitForTurn(ctx, degradedServiceCost*degradedCount)
 }
 
 // weighRawRecords weighs the symptoms against the harmless hypotheses that the rollups cannot tell.

@@ -278,7 +278,7 @@ func (a *namedStage) examineNamedFilter(ctx context.Context) (suspects []string,
 		return nil, nil
 	}
 	if !shares.buildRequest(suspects, a.planShareReads(0)[0]).IsIndexable() {
-		if err := waitForTurn(ctx, false); err != nil {
+		if err := waitForTurn(ctx, len(suspects)); err != nil {
 			return nil, err
 		}
 	}

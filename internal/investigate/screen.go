@@ -1,6 +1,7 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -39,7 +40,7 @@ func (r reader) screenService(timeline *changepoint.Timeline, task servicesTask,
 // runScreen screens services, or the whole tenant, on a.layout. It omits some services that have no record there.
 func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*detect.Findings, error) {
 	if services == nil || a.isLarge {
-		if err := waitForTurn(ctx, true); err != nil {
+		if err := waitForTurn(ctx, cmp.Or(len(services), a.tenantSize)); err != nil {
 			return nil, err
 		}
 	}

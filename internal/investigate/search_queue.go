@@ -1,11 +1,12 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -13,34 +14,63 @@ import (
 )
 
 // Every investigation starts at once. One that turns out to be an expensive search, because it reads many services or has
-// degradation to explain, then takes a turn. So projections and healthy scopes never wait for those. They wait at the entry only
-// while the processors do not even finish the cheap requests, which would then all miss their deadline together.
+// degradation to explain, then takes a turn in the queue of its cost. So a request never waits for one that costs many times as
+// much. Projections and healthy scopes wait at the entry only while the processors do not even finish the cheap requests, which
+// would then all miss their deadline together.
 
 const (
-	// A node runs minSearchCount searches of a searchKind at any time, or one of stageWide, which costs as much as a tick.
-	// While the cluster is neither congested nor starved, it starts up to burstSearchCount at once,
-	// replaces each that ends, and adds one per searchGrowthInterval up to maxSearchCount.
-	minSearchCount, burstSearchCount, maxSearchCount = 2, 12, 64
-	searchGrowthInterval                             = 100 * time.Millisecond
+	// maxSearchCount limits the running searches of a searchKind. See stageLimits.
+	maxSearchCount = 64
+	// turnPollInterval is how often a waiting search reads the load of the cluster, and recordPollInterval the newest record.
+	turnPollInterval, recordPollInterval = 100 * time.Millisecond, 500 * time.Millisecond
+	// degradedServiceCost is the cost of explaining one service, in units of the screen of one.
+	degradedServiceCost = 8
 	// maxCheapLatency is the age of half of a node's cheap requests from which, during overload, new ones wait at the entry.
 	maxCheapLatency = 2 * time.Second
 	// maxTurnWait leaves a quarter of requestTimeout for the search.
 	maxTurnWait = 30 * time.Second
-	// A search that has waited for maxTurnWait shows a lasting overload. For overloadMemory after any refusal, a queue of
-	// minRefusingCount whose first search has waited for maxStandingWait refuses new ones at once.
+	// A search that has waited for maxTurnWait shows a lasting overload. Until the queue has drained, or for overloadMemory
+	// after any refusal, a queue of minRefusingCount whose first search has waited for maxStandingWait refuses new ones at once.
 	overloadMemory, maxStandingWait, minRefusingCount = time.Minute, 3 * time.Second, 8
 	// The Retry-After of a refusal rises by 1 s for each refusalsPerRetrySecond recent ones, up to maxRetryAfter.
 	refusalsPerRetrySecond, maxRetryAfter = 25, 10 * time.Second
 )
 
-// searchStage is what a turn permits.
-type searchStage string
+// searchStage is what a turn permits. It includes the lower stages.
+type searchStage int
 
 const (
-	stageEntry  searchStage = "entry" // All that needs no other turn.
-	stageScoped searchStage = "scoped"
-	stageWide   searchStage = "wide" // It costs as much as dozens of stageScoped, which must not wait for it.
+	stageEntry searchStage = iota + 1 // All that needs no other turn.
+	stageScoped
+	stageLarge
+	stageWide // It costs about as much as a tick.
 )
+
+// stageLimits has the concurrency of each stage on a node, which runs minCount searches at any time. While the cluster is
+// neither congested nor starved, it starts up to burstCount at once, replaces each that ends, and adds one per growthInterval.
+// The load of the cluster is known only a second later, so the expensive stages start slowly.
+var stageLimits = [...]struct {
+	name                 string
+	minCount, burstCount int
+	growthInterval       time.Duration
+}{
+	stageEntry:  {"entry", 2, math.MaxInt, turnPollInterval},
+	stageScoped: {"scoped", 2, 12, turnPollInterval},
+	stageLarge:  {"large", 1, 4, 2 * turnPollInterval},
+	stageWide:   {"wide", 1, 1, time.Second},
+}
+
+// selectStage returns the stage of a search whose cost is that of a screen of serviceCount services.
+func selectStage(serviceCount int) searchStage {
+	switch {
+	case serviceCount <= smallScopeSize:
+		return stageScoped
+	case serviceCount <= degradedServiceCost*smallScopeSize:
+		return stageLarge
+	default:
+		return stageWide
+	}
+}
 
 // searchKind selects a queue.
 type searchKind struct {
@@ -62,7 +92,8 @@ type searchQueue struct {
 	running, waiting []*searchTurn // The oldest first.
 	grownAt          time.Time
 	refusedAt        time.Time
-	refusalCount     int // It halves after each maxRetryAfter.
+	drainedAt        time.Time // When a search last found no other waiting.
+	refusalCount     int       // It halves after each maxRetryAfter.
 	refusalsHalvedAt time.Time
 }
 
@@ -71,10 +102,13 @@ type searchTurn struct {
 	owner           *searchQueues
 	tenant, service string
 
-	// The first of its concurrent steps sets isRequested, and closes decided once err is set.
-	isRequested atomic.Bool
-	decided     chan struct{}
-	err         error
+	// isSuperseded, which can be nil, reports whether a newer record answers the request without a search.
+	isSuperseded func(context.Context) bool
+
+	// lock has one element while one of the concurrent steps of the investigation waits, and guards stage and err.
+	lock  chan struct{}
+	stage searchStage
+	err   error
 
 	earlierWait           time.Duration // Of the request on other nodes. It counts for maxTurnWait.
 	enqueuedAt, grantedAt time.Time
@@ -107,8 +141,8 @@ func (s *searchQueues) checkWaitingSearches(tenant, service string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasService := func(turn *searchTurn) bool { return turn.service == service }
-	for _, kind := range [...]searchKind{{tenant, stageScoped}, {tenant, stageWide}} {
-		if queue := s.queues[kind]; queue != nil && queue.isRefusing() && slices.ContainsFunc(queue.waiting, hasService) {
+	for _, kind := range [...]searchKind{{tenant, stageScoped}, {tenant, stageLarge}, {tenant, stageWide}} {
+		if queue := s.queues[kind]; queue != nil && s.isRefusingLocked(queue) && slices.ContainsFunc(queue.waiting, hasService) {
 			return queue.refuseSearch(kind)
 		}
 	}
@@ -116,18 +150,23 @@ func (s *searchQueues) checkWaitingSearches(tenant, service string) error {
 }
 
 func (s *searchQueues) newTurn(tenant, service string) *searchTurn {
-	return &searchTurn{owner: s, tenant: tenant, service: service, decided: make(chan struct{}), granted: make(chan struct{})}
+	return &searchTurn{owner: s, tenant: tenant, service: service, lock: make(chan struct{}, 1)}
 }
 
 // startTurn returns the context under which waitForTurn queues an analysis of service, and the function that ends its turn.
-func (s *searchQueues) startTurn(ctx context.Context, tenant, service string) (_ context.Context, finish func()) {
+// isSuperseded is that of searchTurn.
+func (s *searchQueues) startTurn(
+	ctx context.Context, tenant, service string, isSuperseded func(context.Context) bool,
+) (_ context.Context, finish func()) {
 	turn := s.newTurn(tenant, service)
+	turn.isSuperseded = isSuperseded
 	return context.WithValue(ctx, searchTurnKey{}, turn), turn.release
 }
 
-// waitForTurn returns once the investigation of ctx may search, or CodeRateLimited. Only its first call waits. Work without
-// a request, such as the standing analysis, is not limited.
-func waitForTurn(ctx context.Context, isWide bool) error {
+// waitForTurn returns once the investigation of ctx may do work of the cost of a screen of serviceCount services, or else
+// CodeRateLimited or errSuperseded. It waits again only for a higher stage. Work without a request, such as the standing
+// analysis, is not limited.
+func waitForTurn(ctx context.Context, serviceCount int) error {
 	turn, exists := ctx.Value(searchTurnKey{}).(*searchTurn)
 	if !exists {
 		return nil
@@ -135,19 +174,24 @@ func waitForTurn(ctx context.Context, isWide bool) error {
 	if entry, exists := ctx.Value(entryTurnKey{}).(*searchTurn); exists {
 		entry.release()
 	}
-	if isWide {
-		return turn.wait(ctx, stageWide)
-	}
-	return turn.wait(ctx, stageScoped)
+	return turn.wait(ctx, selectStage(serviceCount))
 }
 
 func (t *searchTurn) wait(ctx context.Context, stage searchStage) error {
-	if !t.isRequested.Swap(true) {
-		defer admission.Suspend(ctx).Resume()
-		defer close(t.decided)
-		t.err = t.acquire(ctx, searchKind{t.tenant, stage})
-	} else if err := admission.WaitForClose(ctx, t.decided); err != nil {
-		return err
+	defer admission.Suspend(ctx).Resume()
+	select {
+	case t.lock <- struct{}{}:
+		defer func() { <-t.lock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if t.err == nil && stage > t.stage {
+		t.leaveQueue()
+		startTime := time.Now()
+		t.stage, t.err = stage, t.acquire(ctx, searchKind{t.tenant, stage})
+		if wait := time.Since(startTime); stage != stageEntry || wait >= turnPollInterval {
+			addStep(ctx, "limit", wait)
+		}
 	}
 	return t.err
 }
@@ -157,39 +201,47 @@ func (t *searchTurn) acquire(ctx context.Context, kind searchKind) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := s.getQueueLocked(kind)
-	if queue.isRefusing() {
+	if len(queue.waiting) == 0 {
+		queue.drainedAt = time.Now()
+	} else if s.isRefusingLocked(queue) {
 		return queue.refuseSearch(kind)
 	}
-	t.enqueuedAt, queue.waiting = time.Now(), append(queue.waiting, t)
+	t.enqueuedAt, t.granted, queue.waiting = time.Now(), make(chan struct{}), append(queue.waiting, t)
+	recordCheckedAt, isSuperseded := t.enqueuedAt, false
 	for s.grantTurnsLocked(queue, false); slices.Contains(queue.waiting, t); s.grantTurnsLocked(queue, false) {
-		if ctx.Err() != nil || t.earlierWait+time.Since(t.enqueuedAt) >= maxTurnWait {
+		if ctx.Err() != nil || isSuperseded || t.earlierWait+time.Since(t.enqueuedAt) >= maxTurnWait {
 			queue.waiting = slices.DeleteFunc(queue.waiting, func(other *searchTurn) bool { return other == t })
-			if ctx.Err() != nil {
-				return ctx.Err()
+			if ctx.Err() != nil || isSuperseded {
+				return cmp.Or(ctx.Err(), errSuperseded)
 			}
 			return queue.refuseSearch(kind)
 		}
-		s.mutex.Unlock()
-		select {
-		case <-t.granted:
-		case <-ctx.Done():
-		case <-time.After(searchGrowthInterval):
-		}
-		s.mutex.Lock()
+		func() {
+			s.mutex.Unlock()
+			defer s.mutex.Lock()
+			select {
+			case <-t.granted:
+			case <-ctx.Done():
+			case <-time.After(turnPollInterval):
+				if t.isSuperseded != nil && time.Since(recordCheckedAt) >= recordPollInterval {
+					recordCheckedAt, isSuperseded = time.Now(), t.isSuperseded(ctx)
+				}
+			}
+		}()
 	}
 	t.queue = queue
-	if wait := t.grantedAt.Sub(t.enqueuedAt); kind.stage != stageEntry || wait >= searchGrowthInterval {
-		addStep(ctx, "limit", wait)
-	}
 	return nil
 }
 
+// release ends the turn. A canceled step can outlast its request, and then gets none.
 func (t *searchTurn) release() {
-	if !t.isRequested.Swap(true) { // A canceled step can outlast its request.
-		t.err = context.Canceled
-		close(t.decided)
-	}
-	<-t.decided
+	t.lock <- struct{}{}
+	defer func() { <-t.lock }()
+	t.err = context.Canceled
+	t.leaveQueue()
+}
+
+func (t *searchTurn) leaveQueue() {
 	t.owner.mutex.Lock()
 	defer t.owner.mutex.Unlock()
 	if queue := t.queue; queue != nil {
@@ -214,16 +266,16 @@ func (s *searchQueues) getQueueLocked(kind searchKind) *searchQueue {
 // grantTurnsLocked starts waiting searches. canReplace means that one has just ended.
 func (s *searchQueues) grantTurnsLocked(queue *searchQueue, canReplace bool) {
 	for len(queue.waiting) > 0 {
-		next, count := queue.waiting[0], len(queue.running)
+		next, count, limits := queue.waiting[0], len(queue.running), stageLimits[queue.stage]
 		switch {
 		case s.yieldsToAnalysis(queue):
 			return
-		case count == 0, count < minSearchCount && queue.stage != stageWide:
+		case count < limits.minCount:
 		case s.isFullLocked(queue):
 			return
 		// After a wait, a burst would congest the cluster again before its load is known.
-		case canReplace, (count < burstSearchCount || queue.stage == stageEntry) && time.Since(next.enqueuedAt) < searchGrowthInterval:
-		case time.Since(queue.grownAt) >= searchGrowthInterval:
+		case canReplace, count < limits.burstCount && time.Since(next.enqueuedAt) < turnPollInterval:
+		case min(time.Since(queue.grownAt), time.Since(queue.running[count-1].grantedAt)+turnPollInterval) >= limits.growthInterval:
 			queue.grownAt = time.Now()
 		default:
 			return
@@ -233,11 +285,18 @@ func (s *searchQueues) grantTurnsLocked(queue *searchQueue, canReplace bool) {
 	}
 }
 
-// yieldsToAnalysis reports whether queue starts no search because the standing analysis is overdue. A stageWide search
-// costs as much as the tick, whose record would replace it.
+// yieldsToAnalysis reports whether queue starts no search because the standing analysis is overdue, whose record would
+// replace most. If the cluster also lacks CPU time, a node runs only one search, of stageScoped.
 func (s *searchQueues) yieldsToAnalysis(queue *searchQueue) bool {
-	return queue.stage == stageWide && s.isAnalysisOverdue != nil && s.isAnalysisOverdue(queue.tenant) &&
-		(len(queue.running) > 0 || s.getLoad().IsCongested())
+	if queue.stage == stageEntry || s.isAnalysisOverdue == nil || !s.isAnalysisOverdue(queue.tenant) {
+		return false
+	}
+	load := s.getLoad()
+	isBusy, isRunning := load.IsCongested() || load.IsStarved(), len(queue.running) > 0
+	if queue.stage == stageScoped {
+		return isBusy && isRunning
+	}
+	return isBusy || isRunning
 }
 
 // isFullLocked reports whether another turn of queue, which has a running one, would only delay those.
@@ -251,8 +310,13 @@ func (s *searchQueues) isFullLocked(queue *searchQueue) bool {
 	return load.IsCongested() || load.IsStarved()
 }
 
+// isRefusingLocked is false while the standing analysis is overdue, because its next record can answer the whole queue.
+func (s *searchQueues) isRefusingLocked(queue *searchQueue) bool {
+	return queue.isRefusing() && (queue.stage == stageEntry || s.isAnalysisOverdue == nil || !s.isAnalysisOverdue(queue.tenant))
+}
+
 func (q *searchQueue) isRefusing() bool {
-	return time.Since(q.refusedAt) < overloadMemory && len(q.waiting) >= minRefusingCount &&
+	return time.Since(q.refusedAt) < overloadMemory && q.refusedAt.After(q.drainedAt) && len(q.waiting) >= minRefusingCount &&
 		time.Since(q.waiting[0].enqueuedAt) > maxStandingWait
 }
 
@@ -275,7 +339,7 @@ func (q *searchQueue) refuseSearch(kind searchKind) error {
 	}
 	q.refusalCount, q.refusedAt = q.refusalCount+1, time.Now()
 	refusal := model.AsError(model.Errorf(model.CodeRateLimited, "investigations overload the cluster's processors, and this node has "+
-		"waiting_count=%d with tenant=%q and stage=%s", len(q.waiting), kind.tenant, kind.stage))
+		"waiting_count=%d with tenant=%q and stage=%s", len(q.waiting), kind.tenant, stageLimits[kind.stage].name))
 	refusal.RetryAfter = min(time.Duration(1+q.refusalCount/refusalsPerRetrySecond)*time.Second, maxRetryAfter)
 	return refusal
 }

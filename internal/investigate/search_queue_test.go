@@ -67,11 +67,11 @@ func (c *simulatedCluster) runRequest(t *testing.T, kind requestKind, bucketDela
 	ctx, releaseEntry, err := c.searches.admitRequest(t.Context(), "tenant", string(kind), startTime)
 	if err == nil {
 		defer releaseEntry()
-		ctx, endTurn := c.searches.startTurn(ctx, "tenant", string(kind))
+		ctx, endTurn := c.searches.startTurn(ctx, "tenant", string(kind), nil)
 		_, err = runWithDeadline(ctx, &c.deadlines, "tenant", startTime, func(ctx context.Context) (*struct{}, error) {
 			defer endTurn()
 			if kind != cheapRequest {
-				if err := waitForTurn(ctx, kind == wideRequest); err != nil {
+				if err := waitForTurn(ctx, selectValue(kind == wideRequest, 4000, 1)); err != nil {
 					return nil, err
 				}
 			}
@@ -269,7 +269,7 @@ func TestOnlyExpensiveSearchesTakeATurn(t *testing.T) {
 		if err := searches.checkWaitingSearches("tenant", service); err != nil {
 			t.Fatal(err)
 		}
-		ctx, endTurn := searches.startTurn(t.Context(), "tenant", service)
+		ctx, endTurn := searches.startTurn(t.Context(), "tenant", service, nil)
 		_, err := engine.Analyze(ctx, getTelemetrySnapshot(), Request{Service: service})
 		if endTurn(); model.HasCode(err, model.CodeRateLimited) != expectsTurn || !expectsTurn && err != nil {
 			t.Errorf("service=%q: error=%v, expects_turn=%t", service, err, expectsTurn)
@@ -299,7 +299,7 @@ func TestSearchesYieldToAnOverdueAnalysis(t *testing.T) {
 	for _, testCase := range []struct {
 		stage                       searchStage
 		backlogCount, expectedCount int
-	}{{stageWide, 1, 0}, {stageWide, 0, 1}, {stageScoped, 1, 2}, {stageScoped, 0, 4}, {stageEntry, 1, 4}} {
+	}{{stageWide, 1, 0}, {stageWide, 0, 1}, {stageScoped, 1, 1}, {stageScoped, 0, 4}, {stageEntry, 1, 4}} {
 		synctest.Test(t, func(t *testing.T) {
 			searches := searchQueues{
 				getLoad: func() admission.ClusterLoad {

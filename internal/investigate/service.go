@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -137,16 +138,21 @@ func (s *Service) coordinateInvestigation(
 	defer admission.RecoverPanic(&err)
 	var startTime time.Time
 	result, err := runWithDeadline(ctx, &s.deadlines, tenant, receivedAt, func(ctx context.Context) (result *report.Result, err error) {
-		ownPinID, err = s.runUnderSnapshot(ctx, tenant, request.Snapshot, func(ctx context.Context, snapshot catalog.Snapshot) (err error) {
-			endStep(ctx, "pin")
-			startTime = time.Now()
-			ctx, endTurn := s.searches.startTurn(ctx, tenant, request.Service)
-			defer endTurn()
-			if result, err = s.Analyze(ctx, snapshot, request); err == nil {
-				endStep(ctx, "report")
+		for attempt := 1; attempt == 1 || errors.Is(err, errSuperseded); attempt++ {
+			if ownPinID != "" {
+				s.releasePin(ctx, tenant, ownPinID)
 			}
-			return err
-		})
+			ownPinID, err = s.runUnderSnapshot(ctx, tenant, request.Snapshot, func(ctx context.Context, snapshot catalog.Snapshot) (err error) {
+				endStep(ctx, "pin")
+				startTime = time.Now()
+				ctx, endTurn := s.searches.startTurn(ctx, tenant, request.Service, s.watchRecords(snapshot, request, attempt))
+				defer endTurn()
+				if result, err = s.Analyze(ctx, snapshot, request); err == nil {
+					endStep(ctx, "report")
+				}
+				return err
+			})
+		}
 		return result, err
 	})
 	if err != nil {
