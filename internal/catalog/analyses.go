@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// MaxAnalysisAge is the greatest time from the analyzed epoch to that of a snapshot with a Snapshot.Analysis.
+	// MaxAnalysisAge is the age of a publication above which the ticks have failed.
 	MaxAnalysisAge = 2 * time.Minute
+	// MaxSnapshotAnalysisAge is the greatest time from the analyzed epoch to that of a snapshot with a Snapshot.Analysis.
+	MaxSnapshotAnalysisAge = 15 * time.Minute
 	// analysisLifetime is how long a tenant's last Analysis remains for an analyzer to continue from.
 	analysisLifetime = 26 * time.Hour
 )
@@ -49,10 +51,10 @@ type PublishAnalysisCommand struct {
 // CanHaveAnalysis is false for an internal tenant, whose records an erasure of the owning tenant would not end.
 func CanHaveAnalysis(tenant string) bool { return !strings.HasPrefix(tenant, "\x00") }
 
-// isFresh reports whether a is at most MaxAnalysisAge older than epoch.
-func (a *Analysis) isFresh(epoch *Epoch) bool {
+// getAge returns the time from the analyzed epoch to epoch.
+func (a *Analysis) getAge(epoch *Epoch) time.Duration {
 	analyzedEpoch := Epoch{SealedAt: a.SealedAt, LeaseTime: a.LeaseTime}
-	return analyzedEpoch.getAge(epoch) <= MaxAnalysisAge
+	return analyzedEpoch.getAge(epoch)
 }
 
 // findAnalysis returns the last publication of an epoch, or nil.
@@ -67,7 +69,7 @@ func (c *contents) findAnalysis(tenant string, epoch model.EpochNumber) *Analysi
 
 // findFreshAnalysis returns the Snapshot.Analysis of epoch.
 func (c *contents) findFreshAnalysis(tenant string, epoch *Epoch) *Analysis {
-	if analysis := c.findAnalysis(tenant, epoch.Number); analysis != nil && analysis.isFresh(epoch) {
+	if analysis := c.findAnalysis(tenant, epoch.Number); analysis != nil && analysis.getAge(epoch) <= MaxSnapshotAnalysisAge {
 		return analysis
 	}
 	return nil
@@ -77,7 +79,7 @@ func (c *contents) findFreshAnalysis(tenant string, epoch *Epoch) *Analysis {
 // clock that was ahead blocks no others for longer than MaxAnalysisAge.
 func (c *contents) hasTick(tenant string, tick int64) bool {
 	last := c.findAnalysis(tenant, c.getNextEpochNumber())
-	return last != nil && last.Tick >= tick && last.isFresh(c.getNewestEpoch())
+	return last != nil && last.Tick >= tick && last.getAge(c.getNewestEpoch()) <= MaxAnalysisAge
 }
 
 // isPublishable reports whether an analysis of a sealed epoch can be published. Once it is false, it stays so.

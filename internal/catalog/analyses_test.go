@@ -90,7 +90,7 @@ func TestOnlyALaterTickOfARecentEpochIsPublished(t *testing.T) {
 	ofInternalTenant := f.buildPublication(5)
 	ofInternalTenant.PublishAnalysis.Tenant = RuleStateTenantPrefix + testTenant
 	f.expectError(ofInternalTenant, model.CodeInvalidArgument)
-	f.seal(MaxAnalysisAge)
+	f.seal(MaxSnapshotAnalysisAge)
 	f.expectTick("", 5)
 	f.seal(time.Second)
 	f.expectTick("", 0)

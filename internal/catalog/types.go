@@ -243,7 +243,7 @@ type Snapshot struct {
 	Delay time.Duration
 	// RetainedFrom has, for each signal, the time before which Epoch can lack rows because of retention, or zero.
 	RetainedFrom SignalTimes
-	// Analysis is the last publication of Epoch. It is nil without one, or if that exceeds MaxAnalysisAge.
+	// Analysis is the last publication of Epoch. It is nil without one, or if that exceeds MaxSnapshotAnalysisAge.
 	Analysis *Analysis
 
 	foreignIssuer model.ClusterVersion // See SnapshotReference.

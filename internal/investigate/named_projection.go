@@ -19,7 +19,7 @@ func (p *projection) linkNamedSymptom(ctx context.Context) (searchReason, error)
 	}
 	defer endStep(ctx, "named")
 	changes, isDecided, err := p.findNamedChanges(ctx)
-	if err != nil || !isDecided {
+	if err != nil || !isDecided && !p.replacesSearch() {
 		return reasonNamedSymptom, err
 	}
 	for _, change := range changes {
@@ -30,7 +30,7 @@ func (p *projection) linkNamedSymptom(ctx context.Context) (searchReason, error)
 		switch {
 		case rank >= 0:
 			p.episodes[rank] = named.AddLink(p.episodes[rank], change)
-		case !p.isLargeScope() || change.Service == p.scope.Root:
+		case !p.isLargeScope() || change.Service == p.scope.Root && !p.replacesSearch():
 			return reasonNamedSymptom, nil
 		case change.Symptom.Evidence >= detect.ComputeMinEvidence(len(p.scope.Services)):
 			p.namedSuspects = append(p.namedSuspects, suspect{Service: change.Service, Evidence: change.Symptom.Evidence})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/coverage"
@@ -16,11 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-const (
-	methodProjection = "projection"
-	// maxFreshAgeNanos is the age above which a record is stale, because ticks are slow or have stopped.
-	maxFreshAgeNanos = int64(30 * time.Second)
-)
+const methodProjection = "projection"
 
 // searchReason is why the record of a snapshot does not answer a request. The values are labels of a metric.
 type searchReason string
@@ -50,18 +45,13 @@ type projection struct {
 	health          scopeHealth
 }
 
-func (r reader) isRecordStale() bool {
-	return r.snapshot.Analysis != nil && r.snapshot.Epoch.SealedAt-r.snapshot.Analysis.SealedAt > maxFreshAgeNanos
-}
-
-// loadRecord returns nil if the snapshot has no usable record. A stale one is usable only for a large fleet, whose
-// searches would take the CPU time that the next tick needs.
+// loadRecord returns nil if the snapshot has no usable record.
 func (r reader) loadRecord(ctx context.Context) (*analysis.Record, error) {
 	if r.LoadRecord == nil {
 		return nil, nil
 	}
 	record, isUsable, err := r.LoadRecord(ctx, r.snapshot)
-	if !isUsable || r.isRecordStale() && len(record.Fleet.Services) <= smallScopeSize {
+	if !isUsable || r.getRecordAge() > getMaxRecordAge(record) {
 		return nil, err
 	}
 	return record, err
@@ -78,7 +68,7 @@ func (r reader) projectRequest(ctx context.Context, request Request) (*report.Re
 	}
 	defer endStep(ctx, "project")
 	result, reason, err := p.measureEpisodes(ctx)
-	if result != nil && p.hasUnconfirmedNamedSymptom(result) {
+	if result != nil && p.hasUnconfirmedNamedSymptom(result) && !p.replacesSearch() {
 		return nil, reasonNamedSymptom, nil
 	}
 	return result, reason, err
@@ -91,7 +81,7 @@ func (r reader) planProjection(ctx context.Context, request Request) (*projectio
 		return nil, reasonNoRecord, err
 	}
 	p, reason, err := r.newProjection(record, request)
-	if p == nil || len(p.episodes) > 0 || !record.IsDelayed {
+	if p == nil || len(p.episodes) > 0 || !record.IsDelayed || p.replacesSearch() {
 		return p, reason, err
 	}
 	// Once the senders have caught up, the record says little about the health of the fleet.
@@ -113,13 +103,15 @@ func (r reader) newProjection(
 		return nil, reasonOtherTime, nil
 	}
 	var isKnown bool
-	if p.scope, isKnown = record.SelectScope(request.Service); !isKnown {
+	if p.scope, isKnown = record.SelectScope(request.Service); !isKnown && !p.replacesSearch() {
 		return nil, reasonUnknownScope, nil
 	}
 	p.isFleetWide, p.windows.retainedFrom = request.Service == "", r.snapshot.RetainedFrom.GetLatest()
-	if p.selectEpisodes(); !p.hasObservedWindows() && !p.hasEarlierEpisode() {
+	switch p.selectEpisodes(); {
+	case p.replacesSearch(), p.isAfterStaleRecord() && len(p.episodes) > 0:
+	case !p.hasObservedWindows() && !p.hasEarlierEpisode():
 		return nil, reasonOtherTime, nil
-	} else if len(p.episodes) == 0 && !p.canProjectHealth() {
+	case len(p.episodes) == 0 && !p.canProjectHealth():
 		return nil, reasonNoEpisode, nil
 	}
 	p.selectReportedWindows()
@@ -165,7 +157,7 @@ func (p *projection) hasOwnWindows() bool {
 // selectEpisodes selects those with a member in scope that overlap the current window, or else are ongoing.
 func (p *projection) selectEpisodes() {
 	for _, episode := range p.record.Episodes {
-		overlap := episode.Times.Intersect(p.windows.current)
+		overlap := p.getAssumedTimes(episode).Intersect(p.windows.current)
 		if p.request.Current.IsZero() && episode.HasEnded ||
 			!p.request.Current.IsZero() && overlap.End-overlap.Start < summary.BucketNanos {
 			continue
@@ -179,8 +171,7 @@ func (p *projection) selectEpisodes() {
 // canProjectHealth reports whether the record can stand for a search that would find no cause. While history is being
 // loaded, the record can lack whole services.
 func (p *projection) canProjectHealth() bool {
-	hasWindow := p.isInRecordWindow() || p.isRecordStale() && p.windows.current.Start >= p.record.Current.Start
-	isHealthyFleet := p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil && hasWindow
+	isHealthyFleet := p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil && p.isInRecordWindow()
 	return (isHealthyFleet || !p.isFleetWide && p.canProjectScopeHealth()) &&
 		!slices.ContainsFunc(p.record.Coverage, func(entry coverage.Coverage) bool { return entry.HasRecentRecording })
 }
@@ -245,14 +236,16 @@ func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searc
 	if err != nil {
 		return nil, "", err
 	}
-	if isHealthy, err := p.isScopeHealthy(ctx); !isHealthy || err != nil {
+	if isHealthy, err := p.isScopeHealthy(ctx); !isHealthy && !p.replacesSearch() || err != nil {
 		return nil, reasonNoEpisode, err
+	} else if p.health.hasSymptom {
+		p.omissions = append(p.omissions, p.scope.Root+" or one of its callees has degraded, and no cause was searched.")
 	}
 	plans, reason := p.selectConfirmedPlans(plans)
 	switch {
 	case reason != "":
 		return nil, reason, nil
-	case further.lacksBaseline:
+	case further.lacksBaseline && !p.replacesSearch():
 		return nil, reasonNoBaseline, nil
 	case len(further.plans)+len(newest.services) > 0 && !p.isLargeScope():
 		return nil, reasonFurtherCause, nil // A search of the whole scope ranks the causes, and costs little more.
@@ -261,7 +254,7 @@ func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searc
 	projected := p.buildProjectedAnalysis(append(plans, further.plans...))
 	projected.NewestChange = newest.describe()
 	result, err := projected.BuildResult()
-	if err == nil && len(result.Causes) == 0 && len(p.episodes) > 0 {
+	if err == nil && len(result.Causes) == 0 && len(p.episodes) > 0 && !p.replacesSearch() {
 		return nil, reasonUnconfirmed, nil
 	}
 	return result, "", err
@@ -354,7 +347,7 @@ func (p *projection) buildProjectedAnalysis(plans []*report.CausePlan) *report.A
 	}
 	unsearched := "Faults that began after " + report.FormatClock(record.Current.End) + " were not searched."
 	endsAfterRecord := p.windows.current.End > record.Current.End
-	if p.isRecordStale() && (endsAfterRecord || p.request.Current.IsZero()) {
+	if p.isAfterStaleRecord() {
 		p.omissions = append(p.omissions, "The standing analysis is delayed. "+unsearched)
 	} else if endsAfterRecord && !p.request.Current.IsZero() {
 		p.notes = append(p.notes, unsearched)

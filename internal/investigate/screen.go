@@ -40,7 +40,7 @@ func (r reader) screenService(timeline *changepoint.Timeline, task servicesTask,
 // runScreen screens services, or the whole tenant, on a.layout. It omits some services that have no record there.
 func (a *screenStage) runScreen(ctx context.Context, services []string) ([]*detect.Findings, error) {
 	if services == nil || a.isLarge {
-		if err := waitForTurn(ctx, cmp.Or(len(services), a.tenantSize)); err != nil {
+		if err := waitForTurn(ctx, max(cmp.Or(len(services), a.tenantSize), smallScopeSize+1)); err != nil {
 			return nil, err
 		}
 	}

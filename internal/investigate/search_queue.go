@@ -65,7 +65,7 @@ func selectStage(serviceCount int) searchStage {
 	switch {
 	case serviceCount <= smallScopeSize:
 		return stageScoped
-	case serviceCount <= degradedServiceCost*smallScopeSize:
+	case serviceCount < maxEstimatedTenantSize:
 		return stageLarge
 	default:
 		return stageWide
@@ -189,7 +189,12 @@ func (t *searchTurn) wait(ctx context.Context, stage searchStage) error {
 		t.leaveQueue()
 		startTime := time.Now()
 		t.stage, t.err = stage, t.acquire(ctx, searchKind{t.tenant, stage})
-		if wait := time.Since(startTime); stage != stageEntry || wait >= turnPollInterval {
+		wait := time.Since(startTime)
+		// The record that ends the wait for an overdue analysis also starts the searches.
+		if t.err == nil && wait >= turnPollInterval && t.isSuperseded != nil && t.isSuperseded(ctx) {
+			t.err = errSuperseded
+		}
+		if stage != stageEntry || wait >= turnPollInterval {
 			addStep(ctx, "limit", wait)
 		}
 	}

@@ -264,7 +264,7 @@ func TestOnlyExpensiveSearchesTakeATurn(t *testing.T) {
 	for service, expectsTurn := range map[string]bool{"tax": false, "payments": true, "": true} {
 		waiting := listOldTurns("other")
 		searches := searchQueues{queues: map[searchKind]*searchQueue{
-			{"tenant", stageScoped}: {refusedAt: time.Now(), waiting: waiting}, {"tenant", stageWide}: {refusedAt: time.Now(), waiting: waiting},
+			{"tenant", stageScoped}: {refusedAt: time.Now(), waiting: waiting}, {"tenant", stageLarge}: {refusedAt: time.Now(), waiting: waiting},
 		}}
 		if err := searches.checkWaitingSearches("tenant", service); err != nil {
 			t.Fatal(err)
@@ -321,4 +321,53 @@ func TestSearchesYieldToAnOverdueAnalysis(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASearchWaitsOnlyBehindThoseOfASimilarCost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		searches := searchQueues{getLoad: func() admission.ClusterLoad { return starvedLoad }}
+		var requests sync.WaitGroup
+		startSearch := func(duration, expectedWait time.Duration, serviceCounts ...int) {
+			requests.Go(func() {
+				startTime := time.Now()
+				ctx, endTurn := searches.startTurn(t.Context(), "tenant", "", nil)
+				defer endTurn()
+				for _, serviceCount := range serviceCounts {
+					if err := waitForTurn(ctx, serviceCount); err != nil {
+						t.Error(err)
+					}
+				}
+				if wait := time.Since(startTime); wait != expectedWait {
+					t.Errorf("service_counts=%v: wait=%s, expected %s", serviceCounts, wait, expectedWait)
+				}
+				time.Sleep(duration)
+			})
+			synctest.Wait()
+		}
+		startSearch(10*time.Second, 0, 4000)
+		startSearch(time.Second, 10*time.Second, 100, 100*degradedServiceCost) // It gives up its cheaper turn.
+		startSearch(time.Second, 0, 100)
+		startSearch(time.Second, 0, degradedServiceCost)
+		requests.Wait()
+	})
+}
+
+func TestABurstAfterAnOverloadIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 200
+		cluster := newSimulatedCluster()
+		for range requestCount {
+			cluster.startRequest(t, scopedRequest, 0, time.Second)
+		}
+		cluster.requests.Wait()
+		refusalCount := len(cluster.refusalDelays[scopedRequest])
+		for range requestCount { // They arrive within 10 s, and take 20 s.
+			time.Sleep(50 * time.Millisecond)
+			cluster.startRequest(t, scopedRequest, 0, 100*time.Millisecond)
+		}
+		cluster.requests.Wait()
+		if count := len(cluster.refusalDelays[scopedRequest]); refusalCount == 0 || count != refusalCount {
+			t.Errorf("refusal_count=%d after the overload and %d after the burst, expected no more", refusalCount, count)
+		}
+	})
 }

@@ -21,16 +21,17 @@ func (s *Service) watchRecords(snapshot catalog.Snapshot, request Request, attem
 	if request.Snapshot != "" || s.LoadRecord == nil || attempt == maxAttemptCount {
 		return nil
 	}
-	checked := snapshot.Analysis
+	checked, isSuperseded := snapshot.Analysis, false
 	return func(ctx context.Context) bool {
 		newest, err := s.snapshots.ResolveSnapshot(ctx, snapshot.Tenant, "")
 		if err != nil || newest.Analysis == nil || checked != nil && newest.Analysis.AnalysisID == checked.AnalysisID {
-			return false // The search goes on waiting, and reports an error that persists.
+			return isSuperseded // The search goes on waiting, and reports an error that persists.
 		}
 		checked = newest.Analysis
 		later, _, _ := reader{s.Engine, newest}.planProjection(ctx, request)
 		earlier, _, _ := reader{s.Engine, snapshot}.planProjection(ctx, request)
-		return later != nil && (earlier == nil || later.hasNewEpisode(earlier))
+		isSuperseded = later != nil && (earlier == nil || later.hasNewEpisode(earlier))
+		return isSuperseded
 	}
 }
 

@@ -49,12 +49,13 @@ func (p *projection) searchSuspects(ctx context.Context) (further furtherCauses,
 	slices.SortFunc(suspects, func(left, right suspect) int {
 		return cmp.Or(cmp.Compare(right.Evidence, left.Evidence), cmp.Compare(left.Service, right.Service))
 	})
-	if len(suspects) > maxSearchedSuspects {
+	maxCount := p.getMaxSearchedSuspects()
+	if len(suspects) > maxCount {
 		further.omissions = []string{fmt.Sprintf(
 			"%d more services, such as %s, are worse than in the baseline. A request about each would decide.",
-			len(suspects)-maxSearchedSuspects, suspects[maxSearchedSuspects].Service)}
+			len(suspects)-maxCount, suspects[maxCount].Service)}
 	}
-	searches := make([]search, min(len(suspects), maxSearchedSuspects))
+	searches := make([]search, min(len(suspects), maxCount))
 	p.searchedSuspects.Add(float64(len(searches)))
 	err = admission.ForEach(ctx, len(searches), len(searches), func(ctx context.Context, index int) (err error) {
 		request := p.request
@@ -133,6 +134,8 @@ func (p *projection) findSuspects(ctx context.Context) ([]suspect, error) {
 	task := servicesTask{MinEvidence: detect.ComputeMinEvidence(len(p.scope.Services))}
 	isLarge, windows := p.isLargeScope(), p.windows
 	switch {
+	case p.isAfterStaleRecord() && !p.hasObservedWindows():
+		return nil, nil
 	case windows.baseline.IsEmpty() && (isLarge || windows.current.Start >= p.record.ObservedFromNanos):
 		return p.listRecordedSuspects(task.MinEvidence), nil
 	case isLarge:
