@@ -52,12 +52,20 @@ func (f *fileSet) readFile(id catalog.AnalysisID) ([]byte, error) {
 	return file, nil
 }
 
+// checkNotObsolete returns CodeConflict if the catalog neither lists nor can accept id.
+func (f *fileSet) checkNotObsolete(id catalog.AnalysisID) error {
+	if len(f.state.SelectObsoleteAnalyses(id)) > 0 {
+		return model.Errorf(model.CodeConflict, "the analysis of epoch=%d is obsolete", id.Epoch)
+	}
+	return nil
+}
+
 // writeFile stores a file durably. The state must have sealed id.Epoch.
 func (f *fileSet) writeFile(id catalog.AnalysisID, file []byte) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if len(f.state.SelectObsoleteAnalyses(id)) > 0 {
-		return model.Errorf(model.CodeConflict, "the analysis of epoch=%d is obsolete", id.Epoch)
+	if err := f.checkNotObsolete(id); err != nil {
+		return err
 	}
 	if err := os.Mkdir(f.directory, 0o700); err == nil {
 		if err := fileutil.SyncDirectory(filepath.Dir(f.directory)); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -50,16 +51,13 @@ func (s *Store[Record]) Publish(ctx context.Context, snapshot catalog.Snapshot, 
 	}
 	file := zstd.EncodeTo(nil, data)
 	id := catalog.AnalysisID{Epoch: snapshot.Epoch.Number, Checksum: xxh3.Hash(file)}
-	cached, sizeBytes, err := s.decodeFile(file) // A record that cannot be decoded would fail every request.
+	request := storeRequest{ID: id, CatalogIndex: snapshot.Epoch.CatalogIndex, File: file}
+	err := admission.CallAll(ctx, func(ctx context.Context) error { return s.storeCopies(ctx, request) },
+		func(ctx context.Context) error { return s.distributeRecord(ctx, id, file) })
 	if err != nil {
+		s.records.Remove(id)
 		return err
 	}
-	holders, err := s.storeCopies(ctx, storeRequest{ID: id, CatalogIndex: snapshot.Epoch.CatalogIndex, File: file})
-	if err != nil {
-		return err
-	}
-	s.records.Put(id, cached, sizeBytes)
-	s.requestPrefetches(ctx, prefetchRequest{ID: id, Version: s.options.Version, Holders: holders})
 	return s.options.Catalog.PublishAnalysis(ctx, catalog.PublishAnalysisCommand{
 		Tenant: snapshot.Tenant, ID: id, Tick: tick, Version: s.options.Version, Publisher: s.options.Transport.Self().ID,
 	})
@@ -88,8 +86,8 @@ func interleaveZones(nodes []*catalog.Node) []*catalog.Node {
 	})
 }
 
-// storeCopies returns the nodes that have fsynced the file. They are in two zones, unless only one is up.
-func (s *Store[Record]) storeCopies(ctx context.Context, request storeRequest) (holderIDs []model.NodeID, err error) {
+// storeCopies returns once enough nodes have fsynced the file. They are in two zones, unless only one is up.
+func (s *Store[Record]) storeCopies(ctx context.Context, request storeRequest) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	type outcome struct {
@@ -110,7 +108,7 @@ func (s *Store[Record]) storeCopies(ctx context.Context, request storeRequest) (
 			}()
 		}
 		if pendingCount == 0 {
-			return nil, model.Errorf(model.CodeUnavailable,
+			return model.Errorf(model.CodeUnavailable,
 				"the analysis has copy_count=%d in zone_count=%d, and needs %d in %d; last error: %v",
 				len(holders), countZones(holders), requiredCount, requiredZoneCount, err)
 		}
@@ -118,14 +116,14 @@ func (s *Store[Record]) storeCopies(ctx context.Context, request storeRequest) (
 		pendingCount--
 		switch {
 		case result.err == nil:
-			holders, holderIDs = append(holders, result.node), append(holderIDs, result.node.ID)
+			holders = append(holders, result.node)
 		case model.HasCode(result.err, model.CodeConflict):
-			return nil, result.err
+			return result.err
 		default:
 			err = result.err
 		}
 	}
-	return holderIDs, nil
+	return nil
 }
 
 func (s *Store[Record]) handleStore(ctx context.Context, request storeRequest) (struct{}, error) {
@@ -136,7 +134,16 @@ func (s *Store[Record]) handleStore(ctx context.Context, request storeRequest) (
 	return struct{}{}, err
 }
 
-func (s *Store[Record]) requestPrefetches(ctx context.Context, request prefetchRequest) {
+// distributeRecord decodes file, and makes the other nodes fetch it from this one and do the same.
+func (s *Store[Record]) distributeRecord(ctx context.Context, id catalog.AnalysisID, file []byte) error {
+	cached, sizeBytes, err := s.decodeFile(file) // A record that cannot be decoded would fail every request.
+	if err != nil {
+		return err
+	} else if err := s.files.checkNotObsolete(id); err != nil { // An erasure may already have cleared the caches.
+		return err
+	}
+	s.records.Put(id, cached, sizeBytes)
+	request := prefetchRequest{ID: id, Version: s.options.Version, Holders: []model.NodeID{s.options.Transport.Self().ID}}
 	ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -147,6 +154,7 @@ func (s *Store[Record]) requestPrefetches(ctx context.Context, request prefetchR
 		})
 	}
 	calls.Wait()
+	return nil
 }
 
 func (s *Store[Record]) handlePrefetch(ctx context.Context, request prefetchRequest) (_ struct{}, err error) {
