@@ -182,7 +182,7 @@ func (r reader) searchRequest(ctx context.Context, request Request, plan followU
 	ctx, stopReadAhead := withReadAhead(ctx)
 	defer stopReadAhead()
 	first, err := r.searchCauses(ctx, request, plan)
-	if err != nil || first.result != nil {
+	if err != nil || first.result != nil || first.continuation != nil {
 		return first, err
 	}
 	if hidden := first.stage.expiry.baselineSignals; hidden != (signalSet{}) {
@@ -219,6 +219,8 @@ type search struct {
 	analysis  report.Analysis
 	incidents []*explain.Incident
 	stage     *coverageStage
+	// continuation is set if followUp.canContinue has ended the run after its screen.
+	continuation *analysis.Content
 }
 
 func (r reader) searchCauses(ctx context.Context, request Request, plan followUp) (s search, err error) {
@@ -238,6 +240,12 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 	}
 	endStep(ctx, "coverage")
 	details := &detectionStage{coverageStage: s.stage, namedServices: named.namedServices}
+	if plan.canContinue {
+		s.continuation, err = continuationStage{details, plan.previous}.continueRecord(ctx)
+		if err != nil || s.continuation != nil {
+			return s, err
+		}
+	}
 	endedSymptoms, err := detectSymptoms(ctx, details, named)
 	if err != nil {
 		return s, err

@@ -32,10 +32,13 @@ func (a *scopeReader) isSmallTenant() bool {
 	return a.tenantSize <= 2*smallScopeSize
 }
 
-// describeTenant sets a.record and a.tenantSize. The standing analysis depends on no earlier record.
+// describeTenant sets a.record and a.tenantSize. The standing analysis takes only the latter from an earlier record.
 func (a *scopeReader) describeTenant(ctx context.Context) (err error) {
 	if a.record = nil; !a.followUp.isStanding() {
 		a.record, err = a.loadRecord(ctx)
+	} else if previous := a.followUp.previous; previous != nil && len(previous.Fleet.Services) >= maxEstimatedTenantSize {
+		a.tenantSize = maxEstimatedTenantSize
+		return nil
 	}
 	if err != nil {
 		return err

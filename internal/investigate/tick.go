@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
@@ -20,12 +21,24 @@ func GetTick(sealedAt int64) (tickNanos, nextSealNanos int64) {
 	return tickNanos, tickNanos + summary.BucketNanos + exportDelayNanos
 }
 
-// AnalyzeFleet returns the content of the record of the tick of snapshot, which continues previous unless that is nil.
-// It returns nil if the tenant has stopped sending.
+// AnalyzeFleet returns the content of the record of the tick of snapshot, which follows previous unless that is nil. In
+// a large fleet, that is a continuation of previous while its faults go on and no other begins. It returns nil if the
+// tenant has stopped sending.
 func (e *Engine) AnalyzeFleet(
 	ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record,
 ) (*analysis.Content, error) {
-	r, tick := reader{e, snapshot}, getDefaultEnd(snapshot.Epoch.SealedAt)
+	return reader{e, snapshot}.analyzeFleet(ctx, previous, true)
+}
+
+// SearchFleet is AnalyzeFleet without continuations.
+func (e *Engine) SearchFleet(
+	ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record,
+) (*analysis.Content, error) {
+	return reader{e, snapshot}.analyzeFleet(ctx, previous, false)
+}
+
+func (r reader) analyzeFleet(ctx context.Context, previous *analysis.Record, mayContinue bool) (*analysis.Content, error) {
+	tick := getDefaultEnd(r.snapshot.Epoch.SealedAt)
 	end, err := r.findDeliveredEnd(ctx, tick, previous)
 	if err != nil {
 		return nil, err
@@ -38,24 +51,52 @@ func (e *Engine) AnalyzeFleet(
 		end = max(end, change.times.End)
 	}
 	endStep(ctx, "coverage")
-	found, err := r.searchRequest(ctx, Request{}, followUp{tickNanos: end})
+	plan := followUp{tickNanos: end, previous: previous}
+	plan.canContinue = mayContinue && previous != nil && len(previous.Fleet.Services) > smallScopeSize &&
+		previous.CanContinue(end)
+	found, err := r.searchRequest(ctx, Request{}, plan)
 	if err != nil || found.stage == nil || found.stage.windows.current.End != end || found.analysis.Expiry != "" {
 		return nil, err
 	}
+	content := found.continuation
+	if content == nil {
+		if content, err = r.trackEpisodes(ctx, &found, previous); err != nil {
+			return nil, err
+		}
+	}
+	content.IsDelayed = end < tick
+	found.stage.setDeliveryGaps(content)
+	return content, nil
+}
+
+// trackEpisodes returns the outcome of found, the search of a tick, with the episodes of previous or nil.
+func (r reader) trackEpisodes(ctx context.Context, found *search, previous *analysis.Record) (*analysis.Content, error) {
 	if err := found.stage.discoverConsumers(ctx); err != nil {
 		return nil, err
 	}
 	content := found.buildContent()
-	if content.IsDelayed = end < tick; content.IsDelayed {
-		gap := "Most senders are late, so only the records before " + report.FormatClock(end) + " were searched."
-		content.Omissions, content.SharedNotes = append(content.Omissions, gap), append(content.SharedNotes, gap)
-	}
-	retests, err := r.retestEpisodes(ctx, content.ListMissingEpisodes(previous), end)
+	retests, err := r.retestEpisodes(ctx, content.ListMissingEpisodes(previous), content.Current.End)
 	if err != nil {
 		return nil, err
 	}
-	content.TrackEpisodes(previous, retests, snapshot.RetainedFrom.GetLatest())
+	content.TrackEpisodes(previous, retests, r.snapshot.RetainedFrom.GetLatest())
+	content.DateSearch(previous)
 	return content, nil
+}
+
+// setDeliveryGaps gives content the gaps that follow from the snapshot and the coverage of a.
+func (a *coverageStage) setDeliveryGaps(content *analysis.Content) {
+	delivery := coverageStage{screenStage: &screenStage{scopeReader: a.scopeReader, gaps: &gaps{}}, coverage: a.coverage}
+	delivery.addAssumptionNotes()
+	delivery.addHeldEpochOmission()
+	delivery.addRefusalNotes()
+	var delays []string
+	if content.IsDelayed {
+		delays = []string{
+			"Most senders are late, so only the records before " + report.FormatClock(content.Current.End) + " were searched.",
+		}
+	}
+	content.SetDeliveryGaps(delivery.notes, delivery.omissions, delays)
 }
 
 // buildContent returns the outcome of s, whose episodes have no IDs yet.
@@ -158,12 +199,20 @@ func (a *screenStage) discoverConsumers(ctx context.Context) error {
 // recordSigns keeps the evidence of the symptoms, before the threshold of the scope removes any.
 func (a *detectionStage) recordSigns() {
 	a.signs = map[string][]analysis.Sign{}
-	for _, symptom := range a.scope.ListSymptoms() {
-		if isDefinite(symptom) && symptom.Evidence >= detect.ComputeMinEvidence(1) {
-			a.signs[symptom.Service] = append(a.signs[symptom.Service], analysis.Sign{
-				Times: a.scope.Timeline.GetTimes(symptom.Cells), Evidence: symptom.Evidence,
-				IsOngoing: symptom.IsOngoing,
+	for service := range a.scope.IterateNotable() {
+		if signs := listSigns(a.scope.Timeline, service); len(signs) > 0 {
+			a.signs[service.Service] = signs
+		}
+	}
+}
+
+func listSigns(timeline *changepoint.Timeline, service *detect.Findings) (signs []analysis.Sign) {
+	for index := range service.Symptoms {
+		if symptom := &service.Symptoms[index]; isDefinite(symptom) && symptom.Evidence >= detect.ComputeMinEvidence(1) {
+			signs = append(signs, analysis.Sign{
+				Times: timeline.GetTimes(symptom.Cells), Evidence: symptom.Evidence, IsOngoing: symptom.IsOngoing,
 			})
 		}
 	}
+	return signs
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/bounds"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
@@ -155,6 +156,9 @@ type followUp struct {
 	tickNanos int64
 	// endNanos, if not 0, is the end of the default window of a request whose newest cells have a young symptom.
 	endNanos int64
+	// previous is the record before that of a standing analysis, or nil. With canContinue, it can replace the search.
+	previous    *analysis.Record
+	canContinue bool
 }
 
 // isStanding reports whether the search is that of a tick, so that any of its causes can be the first of a projection.
@@ -162,8 +166,10 @@ func (f *followUp) isStanding() bool { return f.tickNanos != 0 }
 
 // planFollowUp returns a followUp, and whether it can find a cause that the detection of a has not.
 func (a *coverageStage) planFollowUp(results []*bounds.Result) (_ followUp, isUseful bool) {
-	next := followUp{changes: map[string][]bounds.Change{}, readsHistory: a.hasUnreadHistory, tickNanos: a.followUp.tickNanos}
-	next.endNanos = a.followUp.endNanos
+	next := followUp{
+		changes: map[string][]bounds.Change{}, readsHistory: a.hasUnreadHistory, tickNanos: a.followUp.tickNanos,
+		endNanos: a.followUp.endNanos, previous: a.followUp.previous,
+	}
 	for _, result := range results {
 		for _, change := range result.Changes {
 			next.changes[result.Service] = result.Changes

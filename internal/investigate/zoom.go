@@ -68,7 +68,7 @@ func (a *onsetStage) refineSymptom(ctx context.Context, symptom *detect.Symptom)
 		limits := symptom.OnsetBounds.Union(model.TimeRange{Start: known.Start - length, End: known.End + length})
 		var best *detect.Symptom
 		for _, other := range slices.Concat(findings.Symptoms, findings.Observations) {
-			if other.HasOnset && timeline.Cells[other.Cells.First].Overlaps(limits) && canDate(&other, symptom) &&
+			if other.HasOnset && timeline.Cells[other.Cells.First].Overlaps(limits) && other.CanDate(symptom) &&
 				(best == nil || other.HasSameSeries(symptom) || !best.HasSameSeries(symptom) && other.Z > best.Z) {
 				best = &other
 			}
@@ -82,13 +82,6 @@ func (a *onsetStage) refineSymptom(ctx context.Context, symptom *detect.Symptom)
 	}
 	baseline := cmp.Or(symptom.BeforeOnset, a.scope.GetBaselineTimes(symptom))
 	return a.zoomIn(ctx, symptom.Service, selectTables(symptom), known, baseline, findCell)
-}
-
-// canDate reports whether other has the series of symptom or, for spans, the same degradation in a part of its requests
-// or in all. Detection keeps only the clearest of those, which can differ between timelines.
-func canDate(other, symptom *detect.Symptom) bool {
-	return other.HasSameSeries(symptom) || symptom.IsTraceable() && other.IsTraceable() && other.Kind == symptom.Kind &&
-		other.IsOutbound == symptom.IsOutbound && other.Peer == symptom.Peer && (other.Name == symptom.Name || other.Name == "" || symptom.Name == "")
 }
 
 func (a *onsetStage) refineRollout(ctx context.Context, service string, rollout *detect.Rollout) error {

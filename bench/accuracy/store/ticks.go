@@ -70,8 +70,16 @@ func (m *Memory) VisitTicks(ctx context.Context, duration time.Duration, visit f
 		var err error
 		if record, err = m.runTick(ctx, snapshot, record); err != nil {
 			return err
-		} else if record != nil {
-			visit(record)
+		} else if record == nil {
+			continue
+		}
+		if visit(record); record.IsReviewDue() {
+			content, err := m.Engine.SearchFleet(ctx, snapshot, record)
+			if err != nil {
+				return err
+			} else if content != nil {
+				record = analysis.NewRecord(content)
+			}
 		}
 	}
 	return nil

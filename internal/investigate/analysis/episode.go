@@ -153,6 +153,7 @@ func endEpisode(episode *Episode, endNanos int64) *Episode {
 	data, _ := (&Content{Episodes: []*Episode{trimFindings(episode)}}).Encode() // It has been encoded before.
 	content, _ := codec.Decode(data)
 	ended := content.Episodes[0]
+	ended.divideLastCell()
 	ended.HasEnded, ended.Times.End = true, endNanos
 	for _, link := range ended.Diagnosis.Links {
 		endCell := ended.Findings.Timeline.FindCell(link.Cells, endNanos)

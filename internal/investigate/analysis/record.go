@@ -29,7 +29,14 @@ type Content struct {
 	IsDelayed bool
 	// ObservedFromNanos is the start of the time that this tick and its predecessors have searched without a gap.
 	ObservedFromNanos int64
-	Fleet             *Findings
+	// IsContinuation means that the findings and the diagnoses are those of an earlier search. See Content.Continue.
+	IsContinuation bool
+	// SearchedNanos is the end of the window of the last search.
+	// AgreedNanos is that of the first of the consecutive searches that have found the same causes.
+	SearchedNanos, AgreedNanos int64
+	// IsSearchSlow means that the last search took most of the time between two ticks, or longer.
+	IsSearchSlow bool
+	Fleet        *Findings
 	// Callees has the call graph.
 	Callees map[string][]string
 	// Changes are those before the ongoing episodes. See localize.Scope.
@@ -47,6 +54,8 @@ type Content struct {
 	Bounds             []*bounds.Result
 	// SharedNotes are the gaps that hold for the causes of any scope.
 	SharedNotes []string
+	// DeliveryGaps are the elements of Notes, Omissions and SharedNotes that describe the delivery of Current.
+	DeliveryGaps []string
 }
 
 // Sign is what a smaller scope needs to tell whether a detect.Symptom is beyond chance there.

@@ -89,10 +89,15 @@ func (s *Store[Record]) Load(ctx context.Context, snapshot catalog.Snapshot) (_ 
 	return s.loadAnalysis(ctx, snapshot.Analysis)
 }
 
-// LoadPrevious is Load without a limit on the record's age. It must be the only source of state for the analysis of
-// snapshot, because that is what keeps the values of an erasure out of later records.
+// LoadPrevious is Load without a limit on the record's age. Any other source of state for the analysis of snapshot must
+// be of an epoch that IsPublishable, because that is what keeps the values of an erasure out of later records.
 func (s *Store[Record]) LoadPrevious(ctx context.Context, snapshot catalog.Snapshot) (_ Record, exists bool, _ error) {
 	return s.loadAnalysis(ctx, s.state.FindAnalysis(snapshot.Tenant, snapshot.Epoch.Number))
+}
+
+// IsPublishable reports whether a record may still derive from an analysis of epoch, which must be sealed.
+func (s *Store[Record]) IsPublishable(epoch model.EpochNumber) bool {
+	return s.files.checkNotObsolete(catalog.AnalysisID{Epoch: epoch}) == nil
 }
 
 // ClearCaches removes the decoded records.

@@ -3,7 +3,8 @@
 //
 // Invariants:
 //   - No request waits for a tick. Without a recent record, it is a search.
-//   - The only state between ticks is the published record, so any node can run the next one.
+//   - A tick needs no state but the published record, so any node can run the next one.
+//   - No tick waits for the review of a search that it continues.
 package analyzer
 
 import (
@@ -49,11 +50,13 @@ type Options struct {
 type Analyzer struct {
 	Options
 	census *census
-	// analyzing and prefetching have the tenants for which this node runs that task.
-	analyzing, prefetching sync.Map
+	// analyzing, reviewing and prefetching have the tenants for which this node runs that task.
+	analyzing, reviewing, prefetching sync.Map
+	reviews                           sync.Map // The *review of each tenant that no tick has taken.
 
-	tickDurations, prefetchDurations, recordSizes prometheus.Histogram
-	stepDurations                                 *prometheus.HistogramVec
+	tickDurations, reviewDurations, prefetchDurations, recordSizes prometheus.Histogram
+	stepDurations                                                  *prometheus.HistogramVec
+	continuations                                                  prometheus.Counter
 }
 
 // New registers the RPC handler of the census of tenants.
@@ -68,6 +71,11 @@ func New(options Options) *Analyzer {
 			"Time from the start of a standing analysis to its publication.")),
 		stepDurations: factory.NewHistogramVec(describeDuration("epochstore_analysis_step_seconds",
 			"Time that a standing analysis spends in each step."), []string{"step"}),
+		reviewDurations: factory.NewHistogram(describeDuration("epochstore_analysis_review_seconds",
+			"Time of a search beside the ticks, which repeats the one that they continue.")),
+		continuations: factory.NewCounter(prometheus.CounterOpts{
+			Name: "epochstore_analysis_continuations_total", Help: "Published ticks that needed no search.",
+		}),
 		prefetchDurations: factory.NewHistogram(describeDuration("epochstore_analysis_prefetch_seconds",
 			"Time in which the evidence of a record is read ahead of its projections.")),
 		recordSizes: factory.NewHistogram(prometheus.HistogramOpts{
@@ -128,6 +136,13 @@ func (a *Analyzer) runDueTicks(ctx context.Context, tasks *sync.WaitGroup, tenan
 	for lastTick := int64(0); tick > lastTick && ctx.Err() == nil; tick, _ = investigate.GetTick(a.GetSealTime()) {
 		lastTick = tick
 		a.runTick(ctx, tasks, tenant, tick)
+		a.waitForSeal(ctx)
+	}
+}
+
+// waitForSeal waits for the next epoch, from which a publication is the previous record of a tick.
+func (a *Analyzer) waitForSeal(ctx context.Context) {
+	for sealedAt := a.GetSealTime(); a.GetSealTime() == sealedAt && admission.Sleep(ctx, minPollInterval) == nil; {
 	}
 }
 
@@ -152,6 +167,9 @@ func (a *Analyzer) runTick(ctx context.Context, tasks *sync.WaitGroup, tenant st
 				prefetch := func() { a.prefetchEvidence(ctx, snapshot, record, previous) }
 				startExclusive(tasks, &a.prefetching, tenant, prefetch)
 			}
+			if record.IsReviewDue() {
+				a.startReview(ctx, tasks, snapshot, record)
+			}
 		})
 	})
 }
@@ -166,11 +184,14 @@ func (a *Analyzer) publishRecord(
 	if err != nil { // A lost record must not stop all later ones.
 		a.Logger.Warn("the previous analysis is unreadable", "tenant", snapshot.Tenant, "error", err)
 	}
-	content, err := a.Engine.AnalyzeFleet(ctx, snapshot, previous)
+	content, err := a.Engine.AnalyzeFleet(ctx, snapshot, a.takeReview(snapshot.Tenant, previous))
 	if err != nil {
 		return fmt.Errorf("after steps=%q: %w", timer.FormatServerTiming(), err)
 	} else if content == nil {
 		return nil
+	}
+	if !content.IsContinuation {
+		content.IsSearchSlow = time.Since(startTime) >= slowSearchDuration
 	}
 	data, err := content.Encode()
 	if err != nil {
@@ -183,7 +204,9 @@ func (a *Analyzer) publishRecord(
 	}
 	timer.EndSteps("publish", a.stepDurations)
 	a.tickDurations.Observe(time.Since(startTime).Seconds())
-	a.recordSizes.Observe(float64(len(data)))
+	if a.recordSizes.Observe(float64(len(data))); content.IsContinuation {
+		a.continuations.Inc()
+	}
 	return nil
 }
 

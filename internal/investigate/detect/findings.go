@@ -59,6 +59,8 @@ type Findings struct {
 	HasDeclineLogs bool `cbor:"61,keyasint,omitempty"`
 	// Escalations has the clearest Symptom with IsEscalation of each Kind.
 	Escalations []Symptom `cbor:"31,keyasint,omitempty"`
+	// LastEscalationCell is the latest first cell of the ongoing Escalations, in a result of ReduceToScreening.
+	LastEscalationCell int `cbor:"120,keyasint,omitempty"`
 	// Folded stays on the node that read the rollups.
 	Folded map[summary.Tables]FoldedTable `cbor:"-"`
 	// HasNewSeries means that the rows have first values of counters that the rollups lack.

@@ -31,12 +31,17 @@ func (f *Findings) ReduceToScreening() *Findings {
 	if !f.MissingSpans.IsEmpty() {
 		screening.MinScore = 1
 	}
+	for index := range f.Escalations {
+		if escalation := &f.Escalations[index]; escalation.IsOngoing {
+			screening.LastEscalationCell = max(screening.LastEscalationCell, escalation.Cells.First)
+		}
+	}
 	return screening
 }
 
 // HasScreeningSigns reports whether a result of ReduceToScreening has any field that a healthy service lacks.
 func (f *Findings) HasScreeningSigns() bool {
-	return f.Score != 0 || f.MinScore != 0 || f.UnusableCounter != "" ||
+	return f.Score != 0 || f.MinScore != 0 || f.UnusableCounter != "" || f.LastEscalationCell != 0 ||
 		len(f.Symptoms)+len(f.OverflowMetrics)+len(f.SuspectPeers) > 0
 }
 

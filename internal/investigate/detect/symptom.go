@@ -182,6 +182,13 @@ func (s *Symptom) HasSameSeries(other *Symptom) bool {
 		slices.Equal(s.Labels, other.Labels)
 }
 
+// CanDate reports whether s has the series of other or, for spans, the same degradation in a part of its requests or in
+// all. Detection keeps only the clearest of those, which can differ between timelines.
+func (s *Symptom) CanDate(other *Symptom) bool {
+	return s.HasSameSeries(other) || s.IsTraceable() && other.IsTraceable() && s.Kind == other.Kind &&
+		s.IsOutbound == other.IsOutbound && s.Peer == other.Peer && (s.Name == other.Name || s.Name == "" || other.Name == "")
+}
+
 // IsLike reports whether earlier is about as large a shift of the records of s, on any host and version.
 func (s *Symptom) IsLike(earlier *Symptom) bool {
 	series := *earlier

@@ -1,0 +1,214 @@
+package analysis
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
+	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/rollup/summary"
+)
+
+// A continuation is the Content of a tick that has found the faults of the last search to go on, and nothing new. It
+// keeps all of that search's diagnoses or none, because each depends on the others: a change can be the side effect of
+// another cause, or share a machine with it. A review is a search beside the ticks, which the next one continues.
+
+const (
+	// The causes are settled once the searches of minSettledNanos agree, and each is minSettledAgeNanos old. The samples
+	// at an onset are then complete.
+	minSettledNanos, minSettledAgeNanos = int64(20 * time.Second), int64(time.Minute)
+	// A review is due after half of the time for which the searches have agreed, within these bounds.
+	minReviewNanos, maxReviewNanos = int64(20 * time.Second), int64(time.Minute)
+	// maxContinuationNanos limits the age of a search that is continued, in case its reviews fail.
+	maxContinuationNanos = int64(3 * time.Minute)
+	// recentOnsetNanos is the time before the end of a search in which an onset can have been too recent for it.
+	recentOnsetNanos = int64(time.Minute)
+)
+
+// ListOngoingEpisodes returns them by rank.
+func (c *Content) ListOngoingEpisodes() []*Episode {
+	return slices.DeleteFunc(slices.Clone(c.Episodes), func(episode *Episode) bool { return episode.HasEnded })
+}
+
+// DateSearch sets the SearchedNanos and the AgreedNanos of c, the result of a search that follows previous or nil.
+func (c *Content) DateSearch(previous *Record) {
+	c.SearchedNanos, c.AgreedNanos = c.Current.End, c.Current.End
+	if previous != nil && slices.Equal(c.describeCauses(), previous.describeCauses()) {
+		c.AgreedNanos = min(previous.AgreedNanos, c.AgreedNanos)
+	}
+}
+
+func (c *Content) describeCauses() (causes []string) {
+	for _, episode := range c.ListOngoingEpisodes() {
+		diagnosis := episode.Diagnosis
+		causes = append(causes, fmt.Sprintf("%s %q %s %v", episode.ID, diagnosis.Service, diagnosis.Kind,
+			diagnosis.ListAttributes()))
+	}
+	return slices.Sorted(slices.Values(causes))
+}
+
+// CanContinue reports whether a tick whose window ends at endNanos may continue c. Unsettled causes are searched in each
+// tick, unless that is so slow that the record would expire.
+func (c *Content) CanContinue(endNanos int64) bool {
+	episodes := c.ListOngoingEpisodes()
+	isSettled := c.SearchedNanos-c.AgreedNanos >= minSettledNanos &&
+		!slices.ContainsFunc(episodes, func(episode *Episode) bool {
+			return episode.MissedCount > 0 || episode.Times.Start > c.SearchedNanos-minSettledAgeNanos
+		})
+	return len(episodes) > 0 && (isSettled || c.IsSearchSlow) && endNanos-c.SearchedNanos <= maxContinuationNanos
+}
+
+// IsReviewDue reports whether c is a continuation whose search should be repeated.
+func (c *Content) IsReviewDue() bool {
+	return c.Current.End-c.SearchedNanos >= min(max((c.SearchedNanos-c.AgreedNanos)/2, minReviewNanos), maxReviewNanos)
+}
+
+// IsRecent reports whether an onset in times can have been too late for the last search.
+func (c *Content) IsRecent(times model.TimeRange) bool {
+	return times.End > c.SearchedNanos-recentOnsetNanos
+}
+
+// CanBeNew reports whether symptom, whose cells are those of timeline, can be of a fault that began too late for the
+// last search. A weak fault with an earlier onset is left to the next review.
+func (r *Record) CanBeNew(timeline *changepoint.Timeline, symptom *detect.Symptom) bool {
+	if !symptom.IsOngoing || symptom.IsWarning || symptom.CanBeLate || !r.IsRecent(timeline.Cells[symptom.Cells.First]) {
+		return false
+	}
+	searched := r.GetService(symptom.Service)
+	if searched == nil {
+		return true
+	} else if symptom.Evidence < detect.ClearEvidence && !symptom.IsEscalation && r.isDegraded(symptom.Service) {
+		return false // The weaker signs of a fault appear one by one.
+	}
+	knownSymptoms := searched.Symptoms
+	if symptom.IsEscalation {
+		knownSymptoms = searched.Escalations
+	}
+	isKnown := slices.ContainsFunc(knownSymptoms, func(known detect.Symptom) bool {
+		return known.IsSelected && known.IsOngoing && known.HasSameSeries(symptom) &&
+			r.Fleet.Timeline.GetTimes(known.OnsetCells).End+recentOnsetNanos >= timeline.Cells[symptom.Cells.First].Start
+	})
+	return !isKnown && !r.isInherited(symptom)
+}
+
+// isDegraded reports whether service is the cause or a member of an ongoing episode.
+func (r *Record) isDegraded(service string) bool {
+	return slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
+		return !episode.HasEnded && (episode.Diagnosis.Service == service || episode.HasMember(service))
+	})
+}
+
+// isInherited reports whether the calls to degraded services account for symptom.
+func (r *Record) isInherited(symptom *detect.Symptom) bool {
+	const minShare = 0.7
+	isDegraded := func(peer string) bool { return r.isDegraded(r.scopes[r.Fleet].ResolvePeerName(symptom.Service, peer)) }
+	if symptom.IsOwn || localize.IsLocal(symptom) {
+		return false
+	} else if symptom.Degradation == nil {
+		return symptom.IsOutbound && isDegraded(symptom.Peer)
+	}
+	var inheritedExcess float64
+	for peer, excess := range symptom.Degradation.Calls {
+		if isDegraded(peer) {
+			inheritedExcess += excess
+		}
+	}
+	return inheritedExcess >= minShare*symptom.Degradation.Requests
+}
+
+// IsGoingOn reports whether findings, which are newer ones of the service that shows e, still have its fault at
+// endNanos. Any doubt gives false, because only a search weighs all signs of a recovery.
+func (e *Episode) IsGoingOn(findings *detect.Findings, endNanos int64) bool {
+	const maxQuietNanos = int64(30 * time.Second)
+	fault, hasFault := e.Diagnosis.GetSymptom(), false
+	for index := range findings.Symptoms {
+		symptom := &findings.Symptoms[index]
+		if !symptom.CanDate(fault) {
+			continue
+		} else if !symptom.IsOngoing {
+			return false
+		}
+		hasFault = hasFault || symptom.LikelyEnd == 0 || symptom.LikelyEnd+symptom.IntervalNanos >= endNanos-maxQuietNanos
+	}
+	return hasFault && findings.RetiredFailures.End <= e.Times.Start
+}
+
+// Continue returns the continuation of c for the window current. It shares the findings and the diagnoses, whose ongoing
+// symptoms last as long as the last cell of their timeline. signs replace those of their services.
+func (c *Content) Continue(current model.TimeRange, signs map[string][]Sign) *Content {
+	extended := map[*Findings]*Findings{}
+	timelines := map[*changepoint.Timeline]*changepoint.Timeline{}
+	extendFindings := func(findings *Findings) *Findings {
+		if timelines[findings.Timeline] == nil {
+			timeline := *findings.Timeline
+			timeline.Cells = slices.Clone(timeline.Cells)
+			last := &timeline.Cells[len(timeline.Cells)-1]
+			last.End, timelines[findings.Timeline] = max(last.End, current.End), &timeline
+		}
+		if extended[findings] == nil {
+			extended[findings] = new(*findings)
+			extended[findings].Timeline = timelines[findings.Timeline]
+		}
+		return extended[findings]
+	}
+	next := *c
+	next.IsContinuation = true
+	next.Current, next.Fleet, next.Episodes = current, extendFindings(c.Fleet), slices.Clone(c.Episodes)
+	for index, episode := range next.Episodes {
+		if !episode.HasEnded {
+			continued := *episode
+			continued.Times.End, continued.Findings = current.End, extendFindings(episode.Findings)
+			next.Episodes[index] = &continued
+		}
+	}
+	next.Signs = make(map[string][]Sign, len(c.Signs)+len(signs))
+	for service, earlier := range c.Signs {
+		next.Signs[service] = slices.Clone(earlier)
+		for index, sign := range earlier {
+			if sign.IsOngoing {
+				next.Signs[service][index].Times.End = max(sign.Times.End, current.End)
+			}
+		}
+	}
+	maps.Copy(next.Signs, signs)
+	return &next
+}
+
+// SetDeliveryGaps replaces c.DeliveryGaps. sharedOmissions hold for the causes of any scope.
+func (c *Content) SetDeliveryGaps(notes, omissions, sharedOmissions []string) {
+	added := slices.Concat(notes, omissions, sharedOmissions)
+	replaceGaps := func(gaps, replacements []string) []string {
+		gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap string) bool {
+			return slices.Contains(c.DeliveryGaps, gap) && !slices.Contains(added, gap)
+		})
+		for _, gap := range replacements {
+			if !slices.Contains(gaps, gap) {
+				gaps = append(gaps, gap)
+			}
+		}
+		return gaps
+	}
+	c.Notes, c.SharedNotes = replaceGaps(c.Notes, notes), replaceGaps(c.SharedNotes, sharedOmissions)
+	c.Omissions, c.DeliveryGaps = replaceGaps(c.Omissions, slices.Concat(omissions, sharedOmissions)), added
+}
+
+// divideLastCell replaces the last cell of the timeline of e, which a continuation can have extended, by cells of 10 s.
+// e must share neither its timeline nor its links.
+func (e *Episode) divideLastCell() {
+	timeline := e.Findings.Timeline
+	cellCount := len(timeline.Cells)
+	for last := timeline.Cells[cellCount-1]; last.End-last.Start > summary.BucketNanos; {
+		last.Start += summary.BucketNanos
+		timeline.Cells[len(timeline.Cells)-1].End = last.Start
+		timeline.Cells = append(timeline.Cells, last)
+	}
+	for _, link := range e.Diagnosis.Links {
+		if link.Cells.End == cellCount {
+			link.Cells.End = len(timeline.Cells)
+		}
+	}
+}
