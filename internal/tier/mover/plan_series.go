@@ -122,13 +122,13 @@ func (p agePolicy) isSeriesWindowDue(tenant string, window model.TimeRange) bool
 		p.getTier(model.TimeRange{Start: window.Start, End: window.Start + 1}) == p.getTier(window)
 }
 
-// listSeriesGroups returns the groups that need a merge, newest first. A day follows the merges of its hours.
-func (p *pass) listSeriesGroups() (groups []seriesGroup) {
+// listSeriesGroups returns the groups of inputs that need a merge, newest first. A day follows those of its hours.
+func (p *pass) listSeriesGroups(inputs []*catalog.Part) (groups []seriesGroup) {
 	hasPendingHour := map[tenantDay]bool{}
 	for _, stage := range []seriesStage{hourStage, dayStage} {
-		candidates := p.selectLiveParts(func(entry *catalog.Part) bool {
-			return stage.acceptsPart(entry) &&
-				p.policy.isSeriesWindowDue(entry.Segments[0].Tenant, stage.getWindow(entry.Times.Start))
+		candidates := slices.DeleteFunc(slices.Clone(inputs), func(entry *catalog.Part) bool {
+			return !stage.acceptsPart(entry) ||
+				!p.policy.isSeriesWindowDue(entry.Segments[0].Tenant, stage.getWindow(entry.Times.Start))
 		})
 		getWindow := func(entry *catalog.Part) model.TimeRange { return stage.getWindow(entry.Times.Start) }
 		for key, parts := range p.groupMergeableParts(candidates, getWindow) {
@@ -144,11 +144,15 @@ func (p *pass) listSeriesGroups() (groups []seriesGroup) {
 	return groups
 }
 
-// measureMetricsRate returns the cost per second of the metrics of the last hour.
-func (p *pass) measureMetricsRate() float64 {
-	return float64(computeCost(p.selectLiveParts(func(entry *catalog.Part) bool {
-		return entry.Times.End > p.policy.NowNanos-int64(time.Hour) && entry.HasOnlyMergedMetrics()
-	})...)) / time.Hour.Seconds()
+// computeSeriesRate returns the cost per second that all series merges may have.
+func (p *pass) computeSeriesRate(inputs []*catalog.Part) int64 {
+	var lastHourBytes int64
+	for _, entry := range inputs {
+		if entry.Times.End > p.policy.NowNanos-int64(time.Hour) {
+			lastHourBytes += computeCost(entry)
+		}
+	}
+	return max(int64(seriesRateFactor*float64(lastHourBytes)/time.Hour.Seconds()), minSeriesBytesPerSecond)
 }
 
 // canStartSeriesJob permits one large job at a time, or several small ones, which mostly wait for round trips.
@@ -163,8 +167,9 @@ func (p *pass) planSeriesMerges() {
 	if p.Catalog.State().GetClusterVersion() < model.Version070 {
 		return
 	}
-	p.seriesBudget.replenish(p.startTime, max(int64(seriesRateFactor*p.measureMetricsRate()), minSeriesBytesPerSecond))
-	groups, manifests := p.listSeriesGroups(), p.listUnexaminedManifests()
+	inputs := p.selectLiveParts(dayStage.acceptsPart)
+	p.seriesBudget.replenish(p.startTime, p.computeSeriesRate(inputs))
+	groups, manifests := p.listSeriesGroups(inputs), p.listUnexaminedManifests()
 	if p.isCatchingUp() || len(p.compactions) > 0 || len(groups)+len(manifests) == 0 || p.isBucketBehind() {
 		return
 	}
