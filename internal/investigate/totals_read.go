@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/totals"
 	"github.com/epochstore/epochstore/internal/model"
@@ -24,8 +25,20 @@ var (
 	regressionExamination = examination{"regressions", reader.compareVectors}
 )
 
-// compareTotals returns the entries of the regressionExamination for the services of task.
+// compareTotals returns the entries of the regressionExamination for the services of task. It omits the regressions that
+// the record of the snapshot has judged, which in a wide fault are those of most services.
 func (r reader) compareTotals(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
+	record, err := r.loadRecord(ctx)
+	if err != nil {
+		return nil, err
+	}
+	current := task.Layout.getWindows().current
+	isJudged := func(service string) bool {
+		return record != nil && (len(record.Signs[service]) > 0 ||
+			slices.ContainsFunc(record.Episodes, func(episode *analysis.Episode) bool {
+				return episode.Times.Overlaps(current) && episode.HasMember(service)
+			}))
+	}
 	partitionTask := servicesTask{Partitions: task.Partitions, Layout: task.Layout, MinEvidence: task.MinEvidence}
 	if len(task.Services) > 0 { // Scopes of all sizes share the entries of the lowest threshold.
 		partitionTask.MinEvidence = minLargeScopeEvidence
@@ -36,7 +49,8 @@ func (r reader) compareTotals(ctx context.Context, task servicesTask) ([]finding
 	}
 	lists, err := regressionExamination.loadEntries(ctx, r, partitionTask)
 	return slices.DeleteFunc(slices.Concat(lists...), func(entry findingsEntry) bool {
-		return len(task.Services) > 0 && !slices.Contains(task.Services, entry.service)
+		return len(task.Services) > 0 && !slices.Contains(task.Services, entry.service) ||
+			!entry.lacksBaseline && isJudged(entry.service)
 	}), err
 }
 
@@ -108,24 +122,30 @@ func listPartitionServices(entriesByCell [][][]findingsEntry, partitionIndex int
 	return slices.Compact(names)
 }
 
-// layOutTotals returns the whole minutes of the baseline, and the cells of selectCurrentTotals that follow them. All
+// layOutTotals returns the cells of selectBaselineTotals, and those of selectCurrentTotals that follow them. All
 // requests of a minute with similar baselines share those.
-func layOutTotals(windows windowPair, tickNanos int64) (layout cellLayout) {
-	baseline := model.TimeRange{
-		Start: ceilTime(windows.baseline.Start, minute), End: model.FloorTime(windows.baseline.End, minute),
-	}
-	if baseline.IsEmpty() {
-		middle := windows.baseline.Start/2 + windows.baseline.End/2
-		baseline = summary.AlignTimes(model.TimeRange{Start: middle, End: middle + 1}, minute)
-	}
-	cells := selectCurrentTotals(windows.current, tickNanos)
-	current := cells.GetTimes()
-	current.Start = max(current.Start, ceilTime(baseline.End, cells.StepNanos))
+func layOutTotals(windows windowPair, tickNanos int64) cellLayout {
+	baseline, cells := selectBaselineTotals(windows.baseline), selectCurrentTotals(windows.current, tickNanos)
+	current, baselineEnd := cells.GetTimes(), max(baseline.GetTimes().End, model.FloorTime(windows.baseline.End, minute))
+	current.Start = max(current.Start, ceilTime(baselineEnd, cells.StepNanos))
 	current.End = max(current.End, current.Start+cells.StepNanos)
-	layout.Grids = divideRange(baseline, len(cellSteps)-1)
-	layout.CurrentStart = layout.Grids.CountCells()
-	layout.Grids = append(layout.Grids, summary.NewGrid(current, cells.StepNanos))
-	return layout
+	return cellLayout{
+		Grids: summary.Grids{baseline, summary.NewGrid(current, cells.StepNanos)}, CurrentStart: baseline.CellCount,
+	}
+}
+
+// selectBaselineTotals returns the last few of the longest cells that baseline contains, or else the minute of its
+// middle. Each cell costs a read of every service, however long it is.
+func selectBaselineTotals(baseline model.TimeRange) summary.Grid {
+	const maxCellCount = 4
+	for _, step := range slices.Backward(cellSteps[1:]) {
+		times := model.TimeRange{Start: ceilTime(baseline.Start, step), End: model.FloorTime(baseline.End, step)}
+		if times.Start = max(times.Start, times.End-maxCellCount*step); !times.IsEmpty() {
+			return summary.NewGrid(times, step)
+		}
+	}
+	middle := baseline.Start/2 + baseline.End/2
+	return summary.NewGrid(model.TimeRange{Start: middle, End: middle + 1}, minute)
 }
 
 // selectCurrentTotals returns the last three settled cells before the tick or, if current has ended before those, of
