@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"context"
 	"regexp"
 	"slices"
 	"strings"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/client"
-	"github.com/epochstore/epochstore/internal/loadgen"
-	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/simtest"
 )
 
@@ -33,21 +30,9 @@ func TestHealthyScopesTakeFewRoundTripsAndWaitForNoSlowNode(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const roundTrip, slowDelay, requestCount = 10 * time.Millisecond, 500 * time.Millisecond, 40
 		cluster := simtest.Start(t, simtest.Options{NodeCount: 6, ShardCount: 6})
-		fleet, err := loadgen.NewFleet(loadgen.Config{
-			Seed: 1, ServiceCount: 280, HostCount: 840, SeriesPerHost: 4, SpansPerSecond: 500, LogsPerSecond: 20,
-		})
-		requireSuccess(t, err)
 		start := time.Now().Add(-100 * time.Second)
-		runner, err := loadgen.NewRunner(fleet, loadgen.RunOptions{
-			Client:          client.Options{URLs: cluster.ListURLs(), Transport: cluster.Transport},
-			GenerateOptions: loadgen.GenerateOptions{Times: model.TimeRange{Start: start.UnixNano(), End: start.Add(time.Hour).UnixNano()}},
-		})
-		requireSuccess(t, err)
-		ctx, cancel := context.WithCancel(t.Context())
-		var running sync.WaitGroup
-		defer running.Wait()
-		defer cancel()
-		running.Go(func() { _ = runner.Run(ctx) }) // It ends with the error of ctx.
+		fleet, _, stopLoad := startLargeTenant(t, cluster, start, time.Time{}, "")
+		defer stopLoad()
 		for _, member := range cluster.Nodes {
 			cluster.SetNodeDelay(member, roundTrip/2)
 		}
