@@ -221,6 +221,12 @@ func IsQuery(ctx context.Context) bool {
 	return request.controller != nil && policies[request.class].isQuery
 }
 
+// IsInteractive reports whether the latency of investigations depends on the request of ctx.
+func IsInteractive(ctx context.Context) bool {
+	request := getScope(ctx).request
+	return request.controller != nil && request.class.isInteractive()
+}
+
 // originFlag is added to the class number of an identity that ends in an originID.
 const originFlag = 64
 

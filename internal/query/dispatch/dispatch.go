@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,7 @@ type Dispatcher struct {
 	options      Options
 	placement    *placement
 	probeLimiter rate.Sometimes
+	latencies    admission.UsualLatencies // Of the tasks of investigations.
 }
 
 // NewDispatcher returns a Dispatcher.
@@ -139,10 +141,18 @@ func (f fanOut) callNodes(ctx context.Context, work Task, excludedNodes []model.
 	nodes, responses := slices.Collect(maps.Keys(unitsByNode)), make([][]Response, len(unitsByNode))
 	responseMemory := admission.NewAccount(ctx) // Of the responses that wait for the slowest node.
 	defer responseMemory.Close()
+	var stragglers *admission.StragglerDetector
+	if admission.IsInteractive(ctx) && len(excludedNodes) == 0 {
+		usual := f.latencies.Get(strconv.Itoa(int(work.Kind)), len(work.Units) > len(nodes))
+		stragglers = admission.NewStragglerDetector(len(nodes), usual)
+	}
 	err := admission.ForEach(ctx, len(nodes), len(nodes), func(ctx context.Context, index int) (err error) {
 		share := work
 		share.Units = unitsByNode[nodes[index]]
-		responses[index], err = f.callWithFailover(ctx, nodes[index], share, excludedNodes)
+		responses[index], err = f.callWithFailover(ctx, nodes[index], share, excludedNodes, stragglers)
+		if stragglers != nil {
+			stragglers.RecordFinish()
+		}
 		for _, response := range responses[index] {
 			err = cmp.Or(err, responseMemory.Reserve(int64(len(response.Payload))))
 		}
@@ -155,8 +165,9 @@ func (f fanOut) callNodes(ctx context.Context, work Task, excludedNodes []model.
 }
 
 // callWithFailover calls node and, if that fails or is slow, the other copies. It returns the responses of one of them.
+// With stragglers, it reads the other copies of files after a tenth of the delay if the call is late.
 func (f fanOut) callWithFailover(
-	ctx context.Context, node model.Peer, work Task, excludedNodes []model.NodeID,
+	ctx context.Context, node model.Peer, work Task, excludedNodes []model.NodeID, stragglers *admission.StragglerDetector,
 ) ([]Response, error) {
 	var errs [2]error // Of node and of the others.
 	// The second node that waits in vain for an object is the last. Each further one would wait as long.
@@ -170,6 +181,11 @@ func (f fanOut) callWithFailover(
 				(isSecondColdRead && objstore.IsOutage(err) && time.Since(startTime) > objstore.OutageDelay/2) ||
 				(model.HasCode(err, model.CodeMisconfigured) && !f.hasOtherNode(node.ID, excludedNodes))
 		},
+	}
+	if stragglers != nil && !slices.ContainsFunc(work.Units, f.needsItsNode) {
+		const earlyDelayDivisor = 10
+		options.Delay /= earlyDelayDivisor
+		options.ShouldHedge = func() bool { return stragglers.IsLate() || time.Since(startTime) >= f.options.HedgeDelay }
 	}
 	call := func(ctx context.Context, attempt admission.Attempt) (responses []Response, err error) {
 		defer func() { errs[attempt.Index] = err }()
@@ -213,6 +229,12 @@ func (f fanOut) hasOtherNode(node model.NodeID, excludedNodes []model.NodeID) bo
 func (f fanOut) isCold(u Unit) bool {
 	entry := u.FindEntry(f.options.Catalog.State())
 	return entry != nil && f.options.Catalog.State().IsReadFromObject(entry)
+}
+
+// needsItsNode reports whether no other node can read u about as fast: it is a log range, cold, or has one copy.
+func (f fanOut) needsItsNode(u Unit) bool {
+	entry := u.FindEntry(f.options.Catalog.State())
+	return u.Part == 0 || entry == nil || len(entry.Locations) < 2 || f.isCold(u)
 }
 
 // getHedgeDelay is longer for log ranges: they need no disk, and a follower has to decode the whole range first.
