@@ -112,7 +112,7 @@ func (g *Graph) ListNeighbours(service string, maxDistance int) [][]string {
 
 // FindPath returns a shortest chain of calls from caller to callee, both included, or nil.
 func (g *Graph) FindPath(caller, callee string) (path []string) {
-	reachedServices, predecessors := g.traverse(toCallees, []string{caller})
+	reachedServices, predecessors := g.traverse(toCallees, []string{caller}, callee)
 	for index := slices.Index(reachedServices, callee); index >= 0; index = predecessors[index] {
 		path = append(path, reachedServices[index])
 	}
@@ -121,10 +121,13 @@ func (g *Graph) FindPath(caller, callee string) (path []string) {
 }
 
 // traverse searches breadth-first. predecessors has, for each of reachedServices, an index into it, or -1 for a root.
-func (g *Graph) traverse(selectedDirection direction, roots []string) (reachedServices []string, predecessors []int) {
+// It stops once it has reached one of targets.
+func (g *Graph) traverse(
+	selectedDirection direction, roots []string, targets ...string,
+) (reachedServices []string, predecessors []int) {
 	const maxScannedCount = 32 // A linear search of so few is faster than filling a map.
 	reachedServices, predecessors = make([]string, 0, maxScannedCount), make([]int, 0, maxScannedCount)
-	isReached := map[string]bool{}
+	isReached, hasTarget := map[string]bool{}, false
 	visit := func(predecessor int, services []string) {
 		for _, service := range services {
 			if slices.Contains(reachedServices[:min(len(reachedServices), maxScannedCount)], service) ||
@@ -135,10 +138,11 @@ func (g *Graph) traverse(selectedDirection direction, roots []string) (reachedSe
 				isReached[service] = true
 			}
 			reachedServices, predecessors = append(reachedServices, service), append(predecessors, predecessor)
+			hasTarget = hasTarget || slices.Contains(targets, service)
 		}
 	}
 	visit(-1, roots)
-	for index := 0; index < len(reachedServices); index++ { //nolint:intrange // visit extends reached.
+	for index := 0; index < len(reachedServices) && !hasTarget; index++ {
 		visit(index, g.listEdges(reachedServices[index], selectedDirection))
 	}
 	return reachedServices, predecessors

@@ -34,7 +34,8 @@ type CausePlan struct {
 	exampleQuery   *Query
 	logExamples    *Query
 	links          []linkPlan
-	headline       string // The cause, its trigger and the decisive records, without figures. BuildCause sets it.
+	rankedImpacts  []localize.Link // The result of rankImpacts, once that has run.
+	headline       string          // The cause, its trigger and the decisive records, without figures. BuildCause sets it.
 }
 
 // PlanOptions is what the evidence of all causes of a result has in common.
@@ -273,7 +274,7 @@ func (p *CausePlan) listEvidence(snapshotID string) (evidence []Evidence, _ erro
 	for _, q := range p.listEvidenceQueries() {
 		request := q.Request
 		request.Snapshot = snapshotID
-		encodedRequest, err := json.Marshal(request)
+		encodedRequest, err := request.MarshalJSON()
 		if err != nil {
 			return nil, fmt.Errorf("encode an evidence query: %w", err)
 		}

@@ -25,10 +25,16 @@ func isOfRequests(link localize.Link) bool {
 // rankImpacts returns the links of the cause, first those of the investigated service, or else of the service furthest
 // from the cause. Degradation of requests takes precedence over its other signs.
 func (p *CausePlan) rankImpacts() []localize.Link {
-	ranks := map[*detect.Symptom]float64{}
+	if p.rankedImpacts != nil {
+		return p.rankedImpacts
+	}
+	ranks, pathLengths := map[*detect.Symptom]float64{}, map[string]int{}
 	for _, link := range p.diagnosis.Links {
 		const requestRank, rootRank = 1000, 100
-		rank := float64(len(p.scope.Graph.FindPath(link.Service, p.diagnosis.Candidate.Service)))
+		if _, isKnown := pathLengths[link.Service]; !isKnown {
+			pathLengths[link.Service] = len(p.scope.Graph.FindPath(link.Service, p.diagnosis.Candidate.Service))
+		}
+		rank := float64(pathLengths[link.Service])
 		if link.Service == p.scope.Root || link.Kind == detect.Named {
 			rank += rootRank
 		}
@@ -43,9 +49,10 @@ func (p *CausePlan) rankImpacts() []localize.Link {
 		}
 		ranks[link.Symptom] = max(ranks[link.Symptom], rank)
 	}
-	return slices.SortedStableFunc(slices.Values(p.diagnosis.Links), func(left, right localize.Link) int {
+	p.rankedImpacts = slices.SortedStableFunc(slices.Values(p.diagnosis.Links), func(left, right localize.Link) int {
 		return cmp.Compare(ranks[right.Symptom], ranks[left.Symptom])
 	})
+	return p.rankedImpacts
 }
 
 // selectImpacts returns the impact on the investigated service or, without one, on the entry services.
