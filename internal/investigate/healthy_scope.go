@@ -32,8 +32,7 @@ func (p *projection) canProjectScopeHealth() bool {
 	record := p.record
 	hasSize := p.isLargeScope() || len(p.scope.Services) > maxSearchedHealthyScopeSize && p.windows.baseline.IsEmpty()
 	if !hasSize || !isLargeTenant(len(record.Fleet.Services)) || record.IsDelayed || p.isRecordStale() ||
-		len(p.request.Alerts) > 0 || p.windows.current.Start < record.Current.Start ||
-		p.windows.retainedFrom > getHistoryLimit(p.windows.current.Start) {
+		len(p.request.Alerts) > 0 || p.windows.retainedFrom > getHistoryLimit(p.windows.current.Start) {
 		return false
 	}
 	isInScope := func(service string) bool { return p.scope.Services[service] != nil }

@@ -53,7 +53,8 @@ func TestAHealthyScopeOfManyServicesIsProjected(t *testing.T) {
 				result.Summary, detailCount)
 		}
 	}
-	result := f.investigate(Request{Service: "inventory", Current: current, Baseline: f.getWindow(-3*time.Hour, -2*time.Hour)})
+	emptyBaseline := f.getWindow(-3*time.Hour, -2*time.Hour)
+	result := f.investigate(Request{Service: "inventory", Current: current, Baseline: emptyBaseline})
 	if result.Verdict != report.VerdictInconclusive {
 		t.Errorf("verdict=%s for a baseline without records, expected inconclusive", result.Verdict)
 	}
@@ -124,6 +125,24 @@ func TestAFaintSymptomIsNotSampledInALargeTenant(t *testing.T) {
 		sampleCount := f.engine.samples.GetStatistics().MissCount - previousCount
 		if (sampleCount == 0) != isLarge || len(result.Causes) > 0 {
 			t.Errorf("is_large=%t: sample_count=%d, summary=%q", isLarge, sampleCount, result.Summary)
+		}
+	}
+}
+
+func TestAFleetWideWindowThatEndsAfterTheRecordIsProjected(t *testing.T) {
+	t.Parallel()
+	for _, hasFault := range []bool{false, true} {
+		fleet := testFleet{instrumentation: peerNames, window: 6 * time.Minute}
+		fleet.applyJob = func(request *testRequest, sinceOnset time.Duration) {
+			request.isError = request.isError || hasFault && request.service == "tax" && sinceOnset > 340*time.Second
+		}
+		fleet.generateRows()
+		fleet.addQuietServices()
+		f := newAnalyzedFleet(t, &fleet)
+		f.runTick(335 * time.Second)
+		result := f.project(Request{Current: f.getWindow(4*time.Minute, fleet.window)})
+		if (result.Verdict == report.VerdictNoAnomaly) == hasFault {
+			t.Errorf("has_fault=%t: verdict=%s, summary=%q", hasFault, result.Verdict, result.Summary)
 		}
 	}
 }

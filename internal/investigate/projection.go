@@ -171,8 +171,9 @@ func (p *projection) selectEpisodes() {
 // canProjectHealth reports whether the record can stand for a search that would find no cause. While history is being
 // loaded, the record can lack whole services.
 func (p *projection) canProjectHealth() bool {
-	isHealthyFleet := p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil && p.isInRecordWindow()
+	isHealthyFleet := p.isFleetWide && p.isLargeScope() && p.record.Bounds != nil
 	return (isHealthyFleet || !p.isFleetWide && p.canProjectScopeHealth()) &&
+		p.windows.current.Start >= p.record.Current.Start && // checkNewestCells examines the time after its end.
 		!slices.ContainsFunc(p.record.Coverage, func(entry coverage.Coverage) bool { return entry.HasRecentRecording })
 }
 

@@ -122,6 +122,12 @@ func (a *screenStage) startReadAhead(ctx context.Context) {
 			_, err := boundsStep.runOnOwners(ctx, predicted.reader, predicted.planBounds())
 			return err
 		},
+		func(ctx context.Context) (err error) {
+			if predicted.request.Current.IsZero() && predicted.followUp.endNanos == 0 {
+				_, err = predicted.findNewestChangeOfScope(ctx, predicted.windows.current.End)
+			}
+			return err
+		},
 		func(ctx context.Context) error {
 			_, err := predicted.readChanges(ctx, (&changeStage{predicted.screenStage}).planLookups(nil)[0])
 			return err

@@ -48,11 +48,15 @@ func TestRecordPredictsAllLaterReadsOfAHealthyScope(t *testing.T) {
 		}
 		ahead := ctx.Value(readAheadKey{}).(readAheadUse)
 		ahead.tasks.Wait()
+		// The screen, coverage, details, bounds and changes, and the newest cells after a default window.
+		if hasNewest := len(ahead.reads) == 6; hasNewest != request.Current.IsZero() {
+			t.Errorf("request=%+v: read_count=%d", request, len(ahead.reads))
+		}
 		f.engine.ClearCaches()
 		expectedCounts := countReads()
 		found, err := r.searchCauses(ctx, request, followUp{})
 		if err == nil {
-			found.analysis.Bounds, err = found.stage.measureBounds(ctx)
+			found.analysis.Bounds, _, err = found.stage.checkVerdict(ctx)
 		}
 		if stop(); err != nil || len(found.analysis.Bounds) < 2 || countReads() != expectedCounts {
 			t.Fatalf("request=%+v: read_counts=%v error=%v, expected %v and bounds", request, countReads(), err, expectedCounts)

@@ -25,8 +25,8 @@ var (
 	regressionExamination = examination{"regressions", reader.compareVectors}
 )
 
-// compareTotals returns the entries of the regressionExamination for the services of task. It omits the regressions that
-// the record of the snapshot has judged, which in a wide fault are those of most services.
+// compareTotals returns the entries of the regressionExamination for the services of task. It omits the regressions
+// that the record of the snapshot has judged, which in a wide fault are those of most services.
 func (r reader) compareTotals(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
 	record, err := r.loadRecord(ctx)
 	if err != nil {

@@ -30,7 +30,9 @@ func TestTheMembersOfAnEpisodeAreNotExaminedAsSuspects(t *testing.T) {
 	fleet.addQuietServices()
 	f := newAnalyzedFleet(t, &fleet)
 	f.runTick(fleet.window)
-	countServices := func(step string) float64 { return testutil.ToFloat64(f.engine.examinedServices.WithLabelValues(step)) }
+	countServices := func(step string) float64 {
+		return testutil.ToFloat64(f.engine.examinedServices.WithLabelValues(step))
+	}
 	previousCount := countServices("details")
 	result := f.project(Request{
 		Current: f.getWindow(time.Minute, 4*time.Minute), Baseline: f.getWindow(-4*time.Minute, -time.Minute),

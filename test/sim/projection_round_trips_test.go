@@ -21,9 +21,13 @@ func startLargeTenant(
 		Seed: 1, ServiceCount: 280, HostCount: 840, SeriesPerHost: 4, SpansPerSecond: 500, LogsPerSecond: 20,
 	})
 	requireSuccess(t, err)
-	options := loadgen.GenerateOptions{Times: model.TimeRange{Start: start.UnixNano(), End: start.Add(time.Hour).UnixNano()}}
+	options := loadgen.GenerateOptions{
+		Times: model.TimeRange{Start: start.UnixNano(), End: start.Add(time.Hour).UnixNano()},
+	}
 	if scenario != "" {
-		incident, err = fleet.PlanIncident(loadgen.IncidentOptions{Scenario: scenario, Seed: 1, Onset: model.Time(onset.UnixNano())})
+		incident, err = fleet.PlanIncident(loadgen.IncidentOptions{
+			Scenario: scenario, Seed: 1, Onset: model.Time(onset.UnixNano()),
+		})
 		requireSuccess(t, err)
 		options.Incidents = []*loadgen.Incident{incident}
 	}

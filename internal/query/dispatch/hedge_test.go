@@ -24,14 +24,14 @@ func (d delayedNodes) Call(ctx context.Context, to model.Peer, _ rpc.Lane, _ str
 }
 
 func TestAnInvestigationReadsAnotherFileOnlyInPlaceOfAStraggler(t *testing.T) {
-	const fast, busy, stalled = 10 * time.Millisecond, 90 * time.Millisecond, time.Hour
+	const fast, busy, busier, stalled = 10 * time.Millisecond, 90 * time.Millisecond, 150 * time.Millisecond, time.Hour
 	for name, testCase := range map[string]struct {
 		class            admission.Class
 		delays           []time.Duration
 		expectedDuration time.Duration
 	}{
 		"a straggler":   {admission.Investigation, []time.Duration{fast, fast, fast, stalled}, 100*time.Millisecond + fast},
-		"a busy node":   {admission.Investigation, []time.Duration{busy, busy, busy, 150 * time.Millisecond}, 150 * time.Millisecond},
+		"a busy node":   {admission.Investigation, []time.Duration{busy, busy, busy, busier}, busier},
 		"another class": {admission.Read, []time.Duration{fast, fast, fast, stalled}, time.Second + fast},
 	} {
 		synctest.Test(t, func(t *testing.T) {
