@@ -1,0 +1,54 @@
+# One round trip for a request
+
+**The rollups answer a projection's span evidence, healthy scopes of many services are projections, and the other reads of a request start together.**
+In virtual time, the first request for a baseline takes one round trip beside its commits, and 62 to 72 ms with one node 500 ms away.
+
+## Problem
+
+[At the full load](where-the-time-goes.md), the step *project* had a median of 1.1 to 1.2 s in `first` and `cold`. Healthy scopes were the tail of warm rounds, and in a deep
+call graph their searches took most of 125 s in CPU slots. To find the parts, three local nodes logged each query and call, with 140 or 300 services and twelve incidents.
+
+| Part of a round | Finding |
+|---|---|
+| Evidence | `first` ran about 650 scans for baselines. Two thirds counted spans by operation and peer, which the rollups store. A recent slice is on every node. |
+| Totals | One minute of one service at the real density costs 0.2 ms. That is about 3 CPU-s for the 4 minutes of `first` in 4,000 services, and grew with the baseline's length. |
+| Weak symptoms | One healthy scope in seven sampled spans on all nodes. Of 28 samples that located one, 4 were followed by a second that attributed it. |
+| The report | Ranking the impacts searched the call graph three times for each link: a tenth of a round. |
+
+**My first guess was that the totals took half of `first`.** Their measurement refuted it.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| The query fields `operation`, `peer` and `duration_us` are the keys and the sum of the rollups' operations. A query of one service uses the rollups at any size. | Evidence without a separator reads no rows, in any window. |
+| A scope of over 16 services without a sign in the record is a projection, with its own bounds and the detectors on 8 services. | A scope of 65 services ran the detectors on at most 8. |
+| Faint symptoms are not sampled in a tenant of over 256 services. | About half as many samples, from the distributions below |
+| The details of a covered window start beside its coverage, and the newest cells beside the screen. | The median healthy scope with its own windows takes one round trip instead of two. |
+| The totals have at most four cells of a baseline, and skip the services that the record has judged. | Not timed. It bounds long baselines and wide faults. |
+| An investigation reads another copy of a file after 100 ms instead of 1 s, and reads prefer a node with a short wakeup delay. | Not timed on real machines |
+
+A projection's evidence of failures now counts the failed spans, and no longer lists their status codes. The example span has one.
+
+## Which weak symptoms are sampled
+
+**I first dismissed every symptom within the chance of one service.** On 154 paired cases of `bench/accuracy` that lost nothing, even when applied to all searches. A unit test then failed:
+the suite redraws a fault with under 25 affected requests, which hid the loss. A simulation of one failing merchant among 30 to 120, at 5 to 60 requests a second for 60 to 280 s, showed it.
+
+| Rule for dismissal | Lost of the 25 faults in 90 that only a sample finds | Dismissed of the noise in a local benchmark |
+|---|---|---|
+| Evidence below 5.3 | 24 or 25 | 98% |
+| Evidence below 3 | 13 | 85% |
+| z below 2.8, and evidence over a burst below 10 (chosen) | 0 or 1 | About 75% of failures and 20% of latencies |
+
+The thresholds were read from those same cases. So a few requests in each round still sample spans on every node, and they can decide its p99.
+
+## Not built, or removed
+
+| Option | Why not |
+|---|---|
+| Evidence rows in the record | About 1,300 results would double each record on every node. Only emptied caches would gain, and late rows still need the owner's check. |
+| The fleet's totals as one object for each minute | About 5 MB, which late rows invalidate |
+| A first pass over one baseline cell and one current cell | By estimate, a quarter of the services would pass, and the benchmark's baselines share few cells: no gain. |
+| Reading the attributing sample beside the locating one | Built, and removed: 3 of 28 were used. |
+| The record's coverage for a scope | A quarter of the benchmark's windows end after it, so the p99 would still wait for the evaluators. |
