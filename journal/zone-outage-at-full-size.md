@@ -52,6 +52,8 @@ The catch-up still reads whole entries, also where it sends only headers. In the
 
 ## Leaderships circulate: not solved
 
+[A later entry](recovering-at-full-size.md) has the causes of this and of the delay at the return.
+
 | Period | Moves a minute | `behind` | `balance` | Other |
 |---|---|---|---|---|
 | 7 minutes before the cut | 6.5 | 27 | 19 | 0 |

@@ -24,6 +24,8 @@ const (
 	// The senders of a leader lag more than those of a node with room from a difference of minLagToRoom. For any other node,
 	// the difference must be minLagDifference, and one part in lagDifferenceDivisor of the leader's lag.
 	minLagToRoom, minLagDifference, lagDifferenceDivisor = time.Second, 5 * time.Second, 4
+	// A node that reaches minSaturatedBusy without any leadership has no lag only because it sustains none.
+	minSaturatedBusy = 0.9
 	// From minComparedBusy, a successor for balance must be less busy by minBusyDifference, which is about one shard. From
 	// minComparedWakeupDelay, it must also have no longer a delay. Equal counts are no aim between unequal nodes.
 	minComparedBusy, minBusyDifference, minComparedWakeupDelay = 0.6, 0.1, 4 * time.Millisecond
@@ -170,7 +172,7 @@ func canReduceLag(source, target *leaderState) bool {
 		return difference >= minLagToRoom
 	case target.SettledTime < catchUpTime:
 		return false
-	case target.Load.WasBehind && len(target.shards) == 0: // It has no lag because it sustains no leadership.
+	case len(target.shards) == 0 && target.Load.IsBehind() && target.Load.Busy >= minSaturatedBusy:
 		return false
 	}
 	return difference >= max(minLagDifference, source.Load.SenderLag/lagDifferenceDivisor)

@@ -173,6 +173,20 @@ func TestLagIsSharedBetweenUnequalNodesWithoutAZone(t *testing.T) {
 	}
 }
 
+func TestReturnedNodeRelievesALaggingLeaderUnlessItIsSaturated(t *testing.T) {
+	shards := []*catalog.Shard{{Leader: 1, Voters: []model.NodeID{1, 2}}, {ID: 1, Leader: 1, Voters: []model.NodeID{1, 2}}}
+	load := admission.Load{Cause: admission.SchedulerDelay, WasBehind: true, Busy: 1, SenderLag: 20 * time.Second}
+	source := Candidate{ID: 1, CoreCount: 4, Load: load, SettledTime: time.Minute}
+	for busy, expectedCount := range map[float64]int{0.7: 1, 1: 0} {
+		target := source
+		target.ID, target.IsRepairing, target.Load.Busy, target.Load.SenderLag = 2, true, busy, 0
+		transfers := PlanTransfers(shards, []Candidate{source, target}, func(*catalog.Shard, model.NodeID) bool { return true })
+		if len(transfers) != expectedCount {
+			t.Errorf("busy=%v: transfers=%+v, expected %d", busy, transfers, expectedCount)
+		}
+	}
+}
+
 func TestFirstNodesAfterARestartKeepNoExcess(t *testing.T) {
 	s := newLeaderSimulation(t, 24)
 	s.electAmong(rand.New(rand.NewPCG(1, 2)), func(id model.NodeID) bool { return id <= 9 })
