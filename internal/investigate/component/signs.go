@@ -47,6 +47,15 @@ func (s *Signs) HasLastingMessage() bool {
 	return slices.ContainsFunc(s.Messages, func(m Message) bool { return m.Count >= minRepeatedCount*(1+m.UsualCount) })
 }
 
+// ShowsLastingFault reports whether one of s.Messages repeats, and is a problem or too frequent for chance. Among the
+// many templates and series of a healthy service, some have usually changed.
+func (s *Signs) ShowsLastingFault() bool {
+	const minRoutineCount = 4 * minRepeatedCount
+	return slices.ContainsFunc(s.Messages, func(m Message) bool {
+		return m.Count >= minRepeatedCount*(1+m.UsualCount) && (m.IsProblem() || m.Count >= minRoutineCount)
+	})
+}
+
 // ListServices returns those that have sent s.
 func (s *Signs) ListServices() (services []string) {
 	for _, message := range s.Messages {

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -87,15 +88,15 @@ func (i *Incident) lacksOwnCause() bool {
 	trigger := best.GetTrigger()
 	return best.Shared == nil && (best.Separator == nil || best.Separator.IsMissing) &&
 		(best.Rollout == nil || best.IsOnlyCoincident) &&
-		!localize.IsLocal(i.GetSymptom()) && (trigger == nil || trigger.SharedTerm == "" && !trigger.IsConfined) &&
+		!localize.IsLocal(cmp.Or(best.Mechanism, i.GetSymptom())) &&
+		(trigger == nil || trigger.SharedTerm == "" && !trigger.IsConfined) &&
 		(best.Signs == nil || best.Kind != attribution.KindDependency || best.Signs.MeasureSupport() < 1)
 }
 
 // BlameNetworkService lets the service that has signs, which can be nil, compete as the cause of simultaneous. If it wins,
 // it returns incidents with the first of those in place of all.
 func BlameNetworkService(scope *localize.Scope, incidents, simultaneous []*Incident, signs *component.Signs) []*Incident {
-	// Among the many series of a service, one has usually changed by chance.
-	if signs == nil || !signs.HasLastingMessage() {
+	if signs == nil || !signs.ShowsLastingFault() {
 		return incidents
 	}
 	first, fault := simultaneous[0], &infrastructure.Fault{}

@@ -79,8 +79,10 @@ func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fa
 		best.Kind == attribution.KindAttribute && best.Separator != nil && !best.Separator.IsResource && !edge.IsCall {
 		return false
 	}
-	// The comparison was at the onset of the fault, so it has not seen a later step.
-	if i.GetSymptom().IsEscalation && best.Kind == attribution.KindRelease && !edge.IsCall {
+	// The comparison has not seen a later step, and does not tell failed requests from slow ones.
+	hasOwnFailures := !edge.IsCall && len(i.CallPaths) > 0 && i.CallPaths[0].Kind == detect.Failures
+	if best.Kind == attribution.KindRelease && hasOwnFailures &&
+		(i.GetSymptom().IsEscalation || best.Separator != nil && !fault.FailsRequests) {
 		return false
 	} else if slices.Contains(fault.Explained, edge) {
 		return true

@@ -24,6 +24,8 @@ type Fault struct {
 	HasControlGroup bool
 	// HasSeveralCallees means that most of Services have degraded calls to more than one callee.
 	HasSeveralCallees bool
+	// FailsRequests means that most of the services whose requests it degrades fail them outside their calls.
+	FailsRequests bool
 	// IsWide means that the fault degrades much of the scope, also outside the Table. FindFaults does not set it.
 	IsWide bool
 	// Services have degraded instances with Values or, without a Key, degraded calls. They are sorted.
@@ -155,9 +157,14 @@ func (e *evaluator) describeFault(x *explanation) *Fault {
 		return nil
 	}
 	gainsByEdge, calleeCounts := map[Edge]float64{}, map[string]int{}
+	var degradedCount, failingCount int
 	for index, g := range e.groups {
 		if g.IsCall && gains[index] >= faultCost {
 			calleeCounts[g.Service]++
+		} else if gains[index] >= faultCost {
+			if degradedCount++; g.failedCount > g.slowCount {
+				failingCount++
+			}
 		}
 		if gainsByEdge[g.Edge] = gains[index]; x.gains[index] > 3*gains[index]+minGain {
 			fault.Unexplained = append(fault.Unexplained, g.Edge)
@@ -166,7 +173,7 @@ func (e *evaluator) describeFault(x *explanation) *Fault {
 		}
 	}
 	maps.DeleteFunc(calleeCounts, func(_ string, count int) bool { return count < 2 })
-	fault.HasSeveralCallees = 2*len(calleeCounts) > len(services)
+	fault.HasSeveralCallees, fault.FailsRequests = 2*len(calleeCounts) > len(services), 2*failingCount > degradedCount
 	slices.SortStableFunc(fault.Explained, func(left, right Edge) int {
 		return cmp.Compare(gainsByEdge[right], gainsByEdge[left])
 	})

@@ -58,6 +58,8 @@ type group struct {
 	servers     []int // The instances that have handled a call in either window, and were not drained before the fault.
 	// baselineEnds has the end times of the calls of the baseline by server. Those of unknownInstance have failed.
 	baselineEnds map[int][]int64
+	// failedCount and slowCount divide the bad spans of the current window.
+	failedCount, slowCount int
 	// lostNanos is the duration of the longest current call without a handler.
 	lostNanos int64
 }
@@ -142,6 +144,11 @@ func (t *Table) AddSpans(windows [2][]localize.ResolvedSpan, answeredCalls map[s
 			g, sample := t.internGroup(Edge{span.Service, span.Callee, !span.IsEntry}), changepoint.Sample{Weight: 1}
 			if span.IsBad {
 				sample.Sum = 1
+			}
+			if span.IsBad && window > 0 && span.Outcome != semconv.OutcomeOK {
+				g.failedCount++
+			} else if span.IsBad && window > 0 {
+				g.slowCount++
 			}
 			key := ends{findInstance(span.Span), findInstance(span.GetHandler())}
 			switch g.calleeClass = classifyCallee(&span); {
