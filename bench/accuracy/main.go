@@ -39,7 +39,7 @@ func main() {
 	flag.Uint64Var(&o.FirstSeed, "seed", 1, "first seed")
 	flag.Uint64Var(&o.SeedCount, "seeds", 3, "number of cases of each generated family")
 	flag.IntVar(&o.AddedServiceCount, "added-services", 0, "add this many healthy services to each generated case")
-	flag.DurationVar(&o.Age, "age", 15*time.Second, "time from the onset to the request in the suites young and young-fleet")
+	flag.DurationVar(&o.Age, "age", 15*time.Second, "time from the onset to the request in the suites of young faults")
 	flag.DurationVar(&o.tickDuration, "ticks", 0, "count the episodes of all ticks in this last part of each case")
 	flag.BoolVar(&o.OmitsAnalysis, "no-analysis", false, "search without a standing analysis, as in a small tenant")
 	flag.StringVar(&o.DataDirectory, "data", "", "directory of the recordings")

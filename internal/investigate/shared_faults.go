@@ -43,7 +43,7 @@ func (a *sharedFaultStage) findWideFault(symptom *detect.Symptom) *attribution.D
 		}
 		overlap := faultTimes.Intersect(times)
 		if fault := episode.Diagnosis.Shared; fault != nil && fault.IsWide &&
-			2*(overlap.End-overlap.Start) >= times.End-times.Start {
+			2*(overlap.End-overlap.Start) >= times.End-times.Start && a.scope.CanStartAt(symptom, faultTimes.Start) {
 			return episode.Diagnosis
 		}
 	}
@@ -69,15 +69,22 @@ func (a *sharedFaultStage) subtractWideFault(
 }
 
 func (a *sharedFaultStage) findFaults(ctx context.Context, incidents []*explain.Incident) (err error) {
+	if len(incidents) == 0 || len(a.faults) > 0 {
+		return nil
+	}
 	symptoms := listRequestSymptoms(incidents)
-	if len(symptoms) == 0 || len(a.faults) > 0 {
+	for _, incident := range incidents {
+		symptom := incident.FindDatingSymptom()
+		if a.known = a.findWideFault(symptom); a.known != nil {
+			a.symptom, a.faults = symptom, []*infrastructure.Fault{a.known.Shared}
+			return nil
+		}
+	}
+	if len(symptoms) == 0 {
 		return nil
 	}
 	parts := listPossibleParts(incidents, symptoms[0])
-	if a.known = a.findWideFault(symptoms[0]); a.known != nil {
-		a.symptom, a.faults = symptoms[0], []*infrastructure.Fault{a.known.Shared}
-		return nil
-	} else if !canBeShared(parts, false) {
+	if !canBeShared(parts, false) {
 		return nil
 	}
 	if a.symptom = symptoms[0]; a.symptom.Signal == model.Traces {

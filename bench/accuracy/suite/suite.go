@@ -98,7 +98,7 @@ var Names = []string{
 	"families", "triggers", "null", "named", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
 	"shortened", "injected", "loadgen", "cluster", "sources", "heldout-faults", "heldout-triggers", "heldout-null",
 	"timing", "young", "young-fleet", "quiet",
-	"wide", "outages",
+	"wide", "young-wide", "outages",
 }
 
 func (o Options) listSuite(name string) ([]Case, error) {
@@ -142,7 +142,9 @@ func (o Options) listSuite(name string) ([]Case, error) {
 	case "loadgen":
 		return o.listLoadScenarios(slices.Concat(loadgen.FaultScenarios, loadgen.ControlScenarios), 0), nil
 	case "wide":
-		return o.listOutages(), nil
+		return o.listOutages(0), nil
+	case "young-wide":
+		return o.listOutages(o.Age), nil
 	case "outages":
 		return o.listGenerated(family.Outages), nil
 	case "heldout-faults":

@@ -39,13 +39,14 @@ type outage struct {
 	onset, now time.Time
 }
 
-// listOutages has a case for each wide scenario and seed, with many requests about the same records.
-func (o Options) listOutages() (cases []Case) {
+// listOutages has a case for each wide scenario and seed, with many requests about the same records. A zero age
+// is drawn.
+func (o Options) listOutages(age time.Duration) (cases []Case) {
 	for _, scenario := range append(slices.Clone(loadgen.WideScenarios), scenarioSimultaneous) {
 		for seed := o.FirstSeed; seed < o.FirstSeed+o.SeedCount; seed++ {
 			load := func() (*store.Input, []Question, error) {
 				random := simulation.NewRandom(seed, xxh3.HashString(string(scenario)))
-				return (&outage{Random: random, now: o.getEndTime(seed)}).generateCase(scenario, o.AddedServiceCount)
+				return (&outage{Random: random, now: o.getEndTime(seed)}).generateCase(scenario, age, o.AddedServiceCount)
 			}
 			cases = append(cases, Case{Family: string(scenario), ID: fmt.Sprint(seed), LoadQuestions: load})
 		}
@@ -54,7 +55,7 @@ func (o Options) listOutages() (cases []Case) {
 }
 
 func (o *outage) generateCase(
-	scenario loadgen.Scenario, addedServiceCount int,
+	scenario loadgen.Scenario, age time.Duration, addedServiceCount int,
 ) (_ *store.Input, _ []Question, err error) {
 	const spansPerSecond = 3000
 	serviceCount := int(o.DrawLogUniform(60, 700)) + addedServiceCount
@@ -66,7 +67,7 @@ func (o *outage) generateCase(
 		return nil, nil, err
 	}
 	o.services = o.fleet.ListServices()
-	o.onset = o.now.Add(-time.Duration(o.DrawUniform(50, 150)) * time.Second).Truncate(time.Second)
+	o.onset = o.now.Add(-cmp.Or(age, time.Duration(o.DrawUniform(50, 150))*time.Second)).Truncate(time.Second)
 	if err := o.planIncidents(scenario); err != nil {
 		return nil, nil, err
 	}

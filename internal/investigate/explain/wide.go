@@ -16,12 +16,21 @@ func (i *Incident) isInDependency() bool {
 	return len(i.CallPaths) > 0 && i.CallPaths[0].Type == localize.OriginDependency
 }
 
+// canBeInherited reports whether no trace leads to i, and none of its symptoms is one that calls cannot produce.
+func (i *Incident) canBeInherited() bool {
+	return len(i.CallPaths) == 0 &&
+		!slices.ContainsFunc(i.Links, func(link localize.Link) bool { return localize.IsLocal(link.Symptom) })
+}
+
 // AbsorbVictims returns incidents without those that end at a degraded callee that was not examined. Each is a part of
 // the first other one that this callee can inherit, if there is any.
 func AbsorbVictims(scope *localize.Scope, incidents []*Incident) []*Incident {
 	isOpenEnded := func(i *Incident) bool {
-		return len(i.CallPaths) == 0 && scope.IsUnexamined(i.Service) ||
-			len(i.CallPaths) > 0 && i.CallPaths[0].IsTruncated && scope.IsUnexamined(i.CallPaths[0].Peer)
+		if len(i.CallPaths) > 0 {
+			return i.CallPaths[0].IsTruncated && scope.IsUnexamined(i.CallPaths[0].Peer)
+		}
+		return scope.IsUnexamined(i.Service) || i.canBeInherited() && len(listRollouts(scope, i.Service)) == 0 &&
+			slices.ContainsFunc(scope.Graph.ListCallees(i.Service), scope.IsUnexamined)
 	}
 	var kept []*Incident
 	for _, incident := range incidents {
@@ -51,7 +60,7 @@ func AbsorbWideFault(
 	const keptCount = 3
 	var typical []*Incident
 	return slices.DeleteFunc(incidents, func(i *Incident) bool {
-		if !i.isTypicalOf(scope, fault, symptom) || slices.Contains(fault.Unexplained, getEdge(i.CallPaths[0])) ||
+		if !i.IsInCalls() || !i.isTypicalOf(scope, fault, symptom) || slices.Contains(fault.Unexplained, getEdge(i.CallPaths[0])) ||
 			len(listRollouts(scope, i.Service))+len(listRollouts(scope, i.CallPaths[0].Service)) > 0 {
 			return false
 		} else if typical = append(typical, i); len(typical) > keptCount {
@@ -64,11 +73,15 @@ func AbsorbWideFault(
 // isTypicalOf reports whether fault is wide, and i has its onset and is where it degrades the services that were
 // compared. Among so many, the other faults of that description are too few to matter. symptom dates fault.
 func (i *Incident) isTypicalOf(scope *localize.Scope, fault *infrastructure.Fault, symptom *detect.Symptom) bool {
-	if !fault.IsWide || len(i.CallPaths) == 0 || !localize.Coincide(i.GetSymptom(), symptom) ||
-		scope.HasOtherOnset(i.GetSymptom(), symptom) {
+	switch {
+	case !fault.IsWide || !localize.Coincide(i.GetSymptom(), symptom) || scope.HasOtherOnset(i.GetSymptom(), symptom):
 		return false
-	} else if i.IsInCalls() {
+	case i.IsInCalls():
 		return fault.CallExtent != infrastructure.NoEnd
+	case len(i.CallPaths) == 0:
+		isExposed := fault.RequestExtent != infrastructure.NoEnd || scope.Services[i.Service] == nil ||
+			len(scope.Graph.ListCallees(i.Service)) > 0
+		return isExposed && i.canBeInherited()
 	}
 	hasValue := func(m *Mechanism) bool {
 		return m.blamesValue() && m.Separator.Name == fault.Key && slices.Contains(fault.Values, fmt.Sprint(m.Separator.Values[0]))

@@ -50,6 +50,8 @@ type hypothesis struct {
 	valueCount int
 	// calleeClass, if not 0, selects the calls that it degrades.
 	calleeClass CalleeClass
+	// affectedShare, if not 0, replaces usualAffectedShare.
+	affectedShare float64
 
 	// extents has that for the requests and that for the calls.
 	extents [2]Extent
@@ -61,6 +63,11 @@ type gain struct {
 	groupIndex int
 	value      float64
 }
+
+// usualAffectedShare is that of the exposed groups which a fault degrades. A slow disk spares a service without files.
+// A fault of all calls can have partialAffectedShare instead, as one of DNS spares the clients that cache names. It would
+// otherwise lose to a zone, which is taken to have a third of the callees whose placement is unknown.
+const usualAffectedShare, partialAffectedShare = 0.8, 0.4
 
 // faultCost is the log odds against a further, unrelated fault at the same time.
 const faultCost = 4
@@ -174,8 +181,7 @@ func (e *evaluator) sumRecords(g *group, extent Extent, serverValue uint8) (tota
 
 // computeGain returns the gain of h with extent in one group.
 func (e *evaluator) computeGain(h *hypothesis, extent Extent, groupIndex int) float64 {
-	// affectedShare is that of the exposed groups which a fault degrades. A slow disk spares a service without files.
-	const affectedShare = 0.8
+	affectedShare := cmp.Or(h.affectedShare, usualAffectedShare)
 	g := e.groups[groupIndex]
 	computeRatio := func(serverValue uint8) float64 {
 		if sample := e.sumRecords(g, extent, serverValue); sample.Weight > 0 {
@@ -254,7 +260,16 @@ func (e *evaluator) listHypotheses() (local, shared []*hypothesis) {
 	all := [][]int{slices.Sorted(maps.Values(e.instanceIndexes))}
 	add(&hypothesis{members: all}, []Extent{ServerEnd}, nil)
 	for class := InternalServices; class <= InternalServices|ExternalServices|Datastores; class++ {
-		add(&hypothesis{members: all, calleeClass: class}, nil, []Extent{ClientEnd})
+		usual := &hypothesis{members: all, calleeClass: class}
+		partial := &hypothesis{members: all, calleeClass: class, affectedShare: partialAffectedShare}
+		for _, h := range [...]*hypothesis{usual, partial} {
+			e.evaluateHypothesis(h, [...][]Extent{nil, {ClientEnd}})
+		}
+		if partial.sumGains() > usual.sumGains()+faultCost {
+			shared = append(shared, partial)
+		} else if len(usual.gains) > 0 {
+			shared = append(shared, usual)
+		}
 	}
 	return local, shared
 }

@@ -22,6 +22,13 @@ func (s *Scope) HasOtherOnset(symptom, other *detect.Symptom) bool {
 	return symptom.Z >= minOnsetZ && !s.HaveSameOnset(symptom, other)
 }
 
+// CanStartAt is false if symptom is dated well enough to tell that no fault from onsetNanos on has started it.
+func (s *Scope) CanStartAt(symptom *detect.Symptom, onsetNanos int64) bool {
+	cell := s.Timeline.Cells[symptom.Cells.First]
+	return symptom.Z < minOnsetZ || !symptom.HasOnset ||
+		time.Duration(max(cell.Start-onsetNanos, onsetNanos-cell.End)) <= maxOnsetDifference
+}
+
 // GroupEscalations returns a group for each of the clearest escalations that no callee's degradation starts with.
 func (s *Scope) GroupEscalations(maxSpanCount float64) (groups []Group) {
 	const maxGroupCount = 8
