@@ -57,12 +57,33 @@ func (a *screenStage) screenScope(ctx context.Context) error {
 			}
 		}
 	}
-	// With little data, the second half is compared with the first.
-	if length := end - a.getExtent().Start; length < 2*defaultCurrentNanos && a.windows.baseline.IsEmpty() {
-		a.windows.current.Start = model.FloorTime(end-length/2, summary.BucketNanos)
-		return a.screenHealth(ctx)
+	start, predictedStart := selectDefaultStart(a.getExtent().Start, end), a.predictDefaultStart(end)
+	isNear := a.followUp.previous != nil && max(start-predictedStart, predictedStart-start) <= minute
+	if start == predictedStart || isNear || !a.windows.baseline.IsEmpty() {
+		return nil
 	}
-	return nil
+	a.windows.current.Start = start
+	return a.screenHealth(ctx)
+}
+
+// selectDefaultStart returns the start of the default window of a scope whose records begin at firstNanos. With little
+// data, the second half is compared with the first.
+func selectDefaultStart(firstNanos, endNanos int64) int64 {
+	if length := endNanos - firstNanos; length < 2*defaultCurrentNanos {
+		return model.FloorTime(endNanos-length/2, summary.BucketNanos)
+	}
+	return endNanos - defaultCurrentNanos
+}
+
+// predictDefaultStart is selectDefaultStart before the screen. It saves the ticks of a new tenant a second one.
+func (a *scopeReader) predictDefaultStart(endNanos int64) int64 {
+	var extent model.TimeRange
+	if previous := a.followUp.previous; previous != nil {
+		for _, service := range previous.Fleet.Services {
+			extent = extent.Union(service.Extent)
+		}
+	}
+	return selectDefaultStart(min(extent.Start, endNanos-2*minute), endNanos)
 }
 
 // needsShorterWindow reports whether screenScope replaces the default window, because the scope has little data.
@@ -137,7 +158,7 @@ func (r reader) findRecordTime(ctx context.Context, times model.TimeRange, order
 func (a *screenStage) screenWindow(ctx context.Context, defaultEnd, searchEnd int64) (err error) {
 	a.omissions = nil
 	a.windows, a.notes, err = resolveWindows(a.request,
-		model.TimeRange{Start: defaultEnd - defaultCurrentNanos, End: defaultEnd})
+		model.TimeRange{Start: a.predictDefaultStart(defaultEnd), End: defaultEnd})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package investigate
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/admission"
@@ -15,15 +16,19 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
+// tickIntervalNanos gives each default window two ticks. The second only checks the newest cells, unless those have a
+// young symptom.
+const tickIntervalNanos = summary.BucketNanos / 2
+
 // GetTick returns the tick of an epoch that was sealed at sealedAt, and the seal time from which an epoch has the next.
 func GetTick(sealedAt int64) (tickNanos, nextSealNanos int64) {
-	tickNanos = getDefaultEnd(sealedAt)
-	return tickNanos, tickNanos + summary.BucketNanos + exportDelayNanos
+	tickNanos = model.FloorTime(sealedAt-exportDelayNanos, tickIntervalNanos)
+	return tickNanos, tickNanos + tickIntervalNanos + exportDelayNanos
 }
 
 // AnalyzeFleet returns the content of the record of the tick of snapshot, which follows previous unless that is nil. In
 // a large fleet, that is a continuation of previous while its faults go on and no other begins. It returns nil if the
-// tenant has stopped sending.
+// tenant has stopped sending, or if the tick has nothing to add to previous.
 func (e *Engine) AnalyzeFleet(
 	ctx context.Context, snapshot catalog.Snapshot, previous *analysis.Record,
 ) (*analysis.Content, error) {
@@ -38,19 +43,51 @@ func (e *Engine) SearchFleet(
 }
 
 func (r reader) analyzeFleet(ctx context.Context, previous *analysis.Record, mayContinue bool) (*analysis.Content, error) {
-	tick := getDefaultEnd(r.snapshot.Epoch.SealedAt)
-	end, err := r.findDeliveredEnd(ctx, tick, previous)
-	if err != nil {
+	defaultEnd := getDefaultEnd(r.snapshot.Epoch.SealedAt)
+	tick, _ := GetTick(r.snapshot.Epoch.SealedAt)
+	// The second tick of a window adds nothing while most senders are late.
+	isRepeated := mayContinue && tick > defaultEnd && previous != nil &&
+		(previous.Current.End >= defaultEnd || previous.IsDelayed)
+	end, err := r.findDeliveredEnd(ctx, defaultEnd, previous)
+	if err != nil || isRepeated && end < defaultEnd {
 		return nil, err
 	}
-	if end == tick {
-		change, err := r.findNewestChangeOfFleet(ctx, previous)
-		if err != nil {
-			return nil, err
-		}
-		end = max(end, change.times.End)
-	}
 	endStep(ctx, "coverage")
+	analyzeThrough := func(ctx context.Context, endNanos int64) (*analysis.Content, error) {
+		return r.analyzeWindow(ctx, previous, endNanos, mayContinue)
+	}
+	if end < defaultEnd {
+		return analyzeThrough(ctx, end)
+	}
+	// The newest cells rarely extend the window, so the usual one is analyzed while they are checked.
+	var content *analysis.Content
+	var change newestChange
+	isSpeculative := !isRepeated && (previous == nil || previous.Current.End < defaultEnd)
+	err = admission.CallAll(ctx, func(ctx context.Context) (err error) {
+		if change, err = r.findNewestChangeOfFleet(ctx, previous); err == nil && change.times.End > end {
+			return errLaterEnd
+		}
+		return err
+	}, func(ctx context.Context) (err error) {
+		if isSpeculative {
+			content, err = analyzeThrough(ctx, end)
+		}
+		return err
+	})
+	if errors.Is(err, errLaterEnd) || err == nil && !isSpeculative && !isRepeated {
+		endStep(ctx, "newest")
+		return analyzeThrough(ctx, max(end, change.times.End))
+	}
+	return content, err
+}
+
+// errLaterEnd cancels the analysis of a window that ends before a young symptom.
+var errLaterEnd = errors.New("the newest cells have a young symptom")
+
+// analyzeWindow is analyzeFleet for the default window that ends at end.
+func (r reader) analyzeWindow(
+	ctx context.Context, previous *analysis.Record, end int64, mayContinue bool,
+) (*analysis.Content, error) {
 	plan := followUp{tickNanos: end, previous: previous}
 	plan.canContinue = mayContinue && previous != nil && len(previous.Fleet.Services) > smallScopeSize &&
 		previous.CanContinue(end)
@@ -64,7 +101,7 @@ func (r reader) analyzeFleet(ctx context.Context, previous *analysis.Record, may
 			return nil, err
 		}
 	}
-	content.IsDelayed = end < tick
+	content.IsDelayed = end < getDefaultEnd(r.snapshot.Epoch.SealedAt)
 	found.stage.setDeliveryGaps(content)
 	return content, nil
 }

@@ -37,18 +37,24 @@ func (i *Input) selectArrived(now time.Time) *Input {
 	return &earlier
 }
 
-// runLiveTick is RunAnalyzer for the last tick, with the batches that had arrived by its seal.
+// runLiveTick is RunAnalyzer for the last two ticks, each with the batches that had arrived by its seal.
 func (m *Memory) runLiveTick(ctx context.Context) error {
+	var record *analysis.Record
 	sealTimes := m.input.listSealTimes(time.Minute)
-	earlier, err := LoadMemory(m.input.selectArrived(sealTimes[len(sealTimes)-1]))
-	if err != nil {
-		return err
-	} else if err := cmp.Or(earlier.preloadRollups(ctx), m.preloadRollups(ctx)); err != nil {
-		return err
+	for _, sealTime := range sealTimes[len(sealTimes)-2:] {
+		earlier, err := LoadMemory(m.input.selectArrived(sealTime))
+		if err != nil {
+			return err
+		} else if err := earlier.preloadRollups(ctx); err != nil {
+			return err
+		}
+		next, err := earlier.runTick(ctx, earlier.Snapshot, record)
+		if record = cmp.Or(next, record); err != nil {
+			return err
+		}
 	}
-	record, err := earlier.runTick(ctx, earlier.Snapshot, nil)
 	m.setRecord(record)
-	return err
+	return m.preloadRollups(ctx)
 }
 
 func (m *Memory) preloadRollups(ctx context.Context) error {
@@ -67,12 +73,13 @@ func (m *Memory) VisitTicks(ctx context.Context, duration time.Duration, visit f
 		snapshot := m.Snapshot
 		snapshot.Epoch = new(*snapshot.Epoch)
 		snapshot.Epoch.SealedAt = sealTime.UnixNano()
-		var err error
-		if record, err = m.runTick(ctx, snapshot, record); err != nil {
+		next, err := m.runTick(ctx, snapshot, record)
+		if err != nil {
 			return err
-		} else if record == nil {
+		} else if next == nil {
 			continue
 		}
+		record = next
 		if visit(record); record.IsReviewDue() {
 			content, err := m.Engine.SearchFleet(ctx, snapshot, record)
 			if err != nil {

@@ -18,8 +18,9 @@ const (
 	// A record keeps up to maxEndedCount episodes that have ended within maxEndedAge.
 	maxEndedCount = 64
 	maxEndedAge   = 26 * time.Hour
-	// An episode that minEstablishedCount ticks have found outlasts maxMissedCount ticks that neither find nor end it.
-	minEstablishedCount, maxMissedCount = 3, 6
+	// An episode of minEstablishedAge that minEstablishedCount ticks have found outlasts maxMissedCount ticks that
+	// neither find nor end it.
+	minEstablishedAge, minEstablishedCount, maxMissedCount = 30 * time.Second, 3, 6
 )
 
 // Episode is one fault, from its onset to its end.
@@ -95,7 +96,7 @@ func (c *Content) TrackEpisodes(previous *Record, retests []*Content, retainedFr
 		case endNanos != 0:
 			ended = append(ended, endEpisode(episode, endNanos))
 		case episode.FoundCount >= minEstablishedCount && episode.MissedCount < maxMissedCount &&
-			episode.Times.End >= c.Current.Start:
+			episode.Times.End >= max(c.Current.Start, episode.Times.Start+int64(minEstablishedAge)):
 			missed := trimFindings(episode)
 			missed.Times.End, missed.MissedCount = c.Current.End, episode.MissedCount+1
 			c.Episodes = append(c.Episodes, missed)
