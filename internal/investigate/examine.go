@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
@@ -95,57 +96,81 @@ func (r reader) examineHealth(ctx context.Context, task servicesTask) ([]*detect
 }
 
 func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]findingsEntry, error) {
+	const maxConcurrentScanCount = 4
 	servicesByTables := map[summary.Tables][]string{}
 	for _, service := range task.Services {
 		tables := detailTables &^ task.Omitted[service]
 		servicesByTables[tables] = append(servicesByTables[tables], service)
 	}
-	var entries []findingsEntry
+	var services []*detect.Findings
 	timeline := task.Layout.buildTimeline()
-	examineService := func(rollups *summary.Summary) *detect.Findings {
-		findings := r.findSymptoms(timeline, task, rollups)
-		findings.HasDetails, findings.HasDeclineLogs = true, detect.HasDeclineLogs(timeline, rollups)
-		if degradation := findings.FindWorstDegradation(); degradation != nil {
-			findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, degradation)
-			findings.RequestCounter = metrics.FindRequestCounter(timeline, rollups.Service, rollups.HealthMetrics)
-		}
-		return findings
-	}
 	for tables, names := range servicesByTables {
 		task.Services = names
-		examinedFindings, err := mapRollups(ctx, r, task, tables, examineService)
-		if err != nil {
+		examined, err := mapRollups(ctx, r, task, tables, func(rollups *summary.Summary) *detect.Findings {
+			return r.findDetails(timeline, task, rollups)
+		})
+		if services = append(services, examined...); err != nil {
 			return nil, err
 		}
-		for _, findings := range examinedFindings {
-			if len(findings.Folded) > 0 || findings.HasNewSeries || findings.HasMixedLimits || hasResourceAtLimit(findings) {
-				rollups, err := r.readUnfolded(ctx, task.buildRequest(tables), timeline, findings)
-				if err != nil {
-					return nil, err
-				}
-				rollups = task.Layout.HiddenSignals.hideRecords(rollups)
-				firstPoints, err := r.addFirstPoints(ctx, timeline, rollups)
-				if err != nil {
-					return nil, err
-				}
-				owners, err := r.pairLimits(ctx, timeline, rollups, findings)
-				if err != nil {
-					return nil, err
-				}
-				findings = examineService(rollups)
-				for index := range findings.Mechanisms {
-					owners.SetFullestInstance(&findings.Mechanisms[index])
-				}
-				for index, symptom := range findings.Symptoms {
-					owners.SetFullestInstance(&findings.Symptoms[index])
-					if symptom.Signal == model.Metrics && (symptom.Kind == detect.Failures || symptom.Kind == detect.Rejections) {
-						findings.Symptoms[index].FirstPoints = firstPoints
-					}
-				}
-			}
-			findings.Folded = nil
-			entries = append(entries, findingsEntry{service: findings.Service, findings: findings.Encode()})
+	}
+	var scannedIndexes []int
+	for index, findings := range services {
+		if len(findings.Folded) > 0 || findings.HasNewSeries || findings.HasMixedLimits || hasResourceAtLimit(findings) {
+			scannedIndexes = append(scannedIndexes, index)
 		}
 	}
+	err := admission.ForEach(ctx, len(scannedIndexes), maxConcurrentScanCount, func(ctx context.Context, index int) (err error) {
+		findings := &services[scannedIndexes[index]]
+		*findings, err = r.examineWithRows(ctx, timeline, task, *findings)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]findingsEntry, len(services))
+	for index, findings := range services {
+		findings.Folded = nil
+		entries[index] = findingsEntry{service: findings.Service, findings: findings.Encode()}
+	}
 	return entries, nil
+}
+
+func (r reader) findDetails(timeline *changepoint.Timeline, task servicesTask, rollups *summary.Summary) *detect.Findings {
+	findings := r.findSymptoms(timeline, task, rollups)
+	findings.HasDetails, findings.HasDeclineLogs = true, detect.HasDeclineLogs(timeline, rollups)
+	if degradation := findings.FindWorstDegradation(); degradation != nil {
+		findings.Mechanisms = metrics.FindMechanisms(timeline, rollups.Service, rollups.HealthMetrics, degradation)
+		findings.RequestCounter = metrics.FindRequestCounter(timeline, rollups.Service, rollups.HealthMetrics)
+	}
+	return findings
+}
+
+// examineWithRows repeats findDetails for the service of first, with the series that only its rows have.
+func (r reader) examineWithRows(
+	ctx context.Context, timeline *changepoint.Timeline, task servicesTask, first *detect.Findings,
+) (*detect.Findings, error) {
+	rollups, err := r.readUnfolded(ctx, task.buildRequest(detailTables&^task.Omitted[first.Service]), timeline, first)
+	if err != nil {
+		return nil, err
+	}
+	rollups = task.Layout.HiddenSignals.hideRecords(rollups)
+	firstPoints, err := r.addFirstPoints(ctx, timeline, rollups)
+	if err != nil {
+		return nil, err
+	}
+	owners, err := r.pairLimits(ctx, timeline, rollups, first)
+	if err != nil {
+		return nil, err
+	}
+	findings := r.findDetails(timeline, task, rollups)
+	for index := range findings.Mechanisms {
+		owners.SetFullestInstance(&findings.Mechanisms[index])
+	}
+	for index, symptom := range findings.Symptoms {
+		owners.SetFullestInstance(&findings.Symptoms[index])
+		if symptom.Signal == model.Metrics && (symptom.Kind == detect.Failures || symptom.Kind == detect.Rejections) {
+			findings.Symptoms[index].FirstPoints = firstPoints
+		}
+	}
+	return findings, nil
 }
