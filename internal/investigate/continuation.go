@@ -27,12 +27,15 @@ func (a continuationStage) continueRecord(ctx context.Context) (*analysis.Conten
 		return nil, err
 	}
 	suspects, hasClearOnset := a.selectNewSuspects()
-	if hasClearOnset || len(suspects) > maxDetailedServices {
+	if hasClearOnset {
 		return nil, nil
 	}
 	task := a.planCheck(suspects, baselineEnd)
-	services, err := a.readDetails(ctx, task)
-	if err != nil || !a.hasOngoingFaults(services) {
+	if task.Progress, err = a.loadProgress(ctx, task.Services); err != nil {
+		return nil, err
+	}
+	services, err := detailStep.runOnOwners(ctx, a.reader, task)
+	if err != nil || !a.hasOngoingFaults(services, task.Progress) {
 		return nil, err
 	}
 	timeline, signs := task.Layout.buildTimeline(), map[string][]analysis.Sign{}
@@ -52,23 +55,28 @@ func (a continuationStage) continueRecord(ctx context.Context) (*analysis.Conten
 	return content, nil
 }
 
-// selectNewSuspects returns the services whose screen can show a new fault, and whether one is beyond doubt. A loss never
-// is, because the screen takes late records for lost ones.
+// selectNewSuspects returns the worst services whose screen can show a new fault, and whether one is beyond doubt. A
+// loss never is, because the screen takes late records for lost ones. Only the Score allows for those.
 func (a continuationStage) selectNewSuspects() (names []string, hasClearOnset bool) {
 	timeline := a.scope.Timeline
 	names = a.scope.SelectNotable(func(service *detect.Findings) bool {
 		isSuspect := service.MinScore >= detect.MinSuspectScore ||
 			a.previous.IsRecent(timeline.Cells[service.LastEscalationCell])
 		for index := range service.Symptoms {
-			if symptom := &service.Symptoms[index]; a.previous.CanBeNew(timeline, symptom) {
-				isSuspect = true
-				hasClearOnset = hasClearOnset || symptom.IsTraceable() && !symptom.IsProvisional &&
-					symptom.Evidence >= detect.ClearEvidence && timeline.Cells[symptom.Cells.First].Start >= a.previous.SearchedNanos
+			symptom := &service.Symptoms[index]
+			isLoss := symptom.Kind == detect.Throughput || symptom.Kind == detect.MissingLogs
+			if a.previous.CanBeNew(timeline, symptom) && (!isLoss || service.Score > detect.MinSuspectScore) {
+				isAfterSearch := timeline.Cells[symptom.Cells.First].Start >= a.previous.SearchedNanos
+				isSuspect, hasClearOnset = true, hasClearOnset ||
+					isAfterSearch && symptom.IsTraceable() && !symptom.IsProvisional && symptom.Evidence >= detect.ClearEvidence
 			}
 		}
 		return isSuspect && service.Score >= detect.MinSuspectScore
 	})
-	return names, hasClearOnset
+	slices.SortStableFunc(names, func(left, right string) int {
+		return cmp.Compare(a.scope.Services[right].Score, a.scope.Services[left].Score)
+	})
+	return names[:min(len(names), smallScopeSize)], hasClearOnset
 }
 
 // planCheck returns the task for all details of suspects, and for the tables that show the fault of each episode. The
@@ -90,13 +98,24 @@ func (a continuationStage) planCheck(suspects []string, baselineEnd int64) servi
 	return task
 }
 
-func (a continuationStage) hasOngoingFaults(services []*detect.Findings) bool {
-	return !slices.ContainsFunc(a.previous.ListOngoingEpisodes(), func(episode *analysis.Episode) bool {
-		return !slices.ContainsFunc(services, func(service *detect.Findings) bool {
-			return service.Service == episode.Diagnosis.GetSymptom().Service &&
-				episode.IsGoingOn(service, a.windows.current.End)
-		})
-	})
+// hasOngoingFaults reports whether services show the fault of each episode. A doubt needs a search, because only that
+// weighs all signs of a recovery. While searches are slow, it is left to the review.
+func (a continuationStage) hasOngoingFaults(services []*detect.Findings, progress map[string]detect.Progress) bool {
+	for _, episode := range a.previous.ListOngoingEpisodes() {
+		fault, deliveredNanos := episode.Diagnosis.GetSymptom(), a.windows.current.End
+		if delivery := progress[fault.Service]; delivery.IsIncomplete[fault.Signal] {
+			deliveredNanos = min(deliveredNanos, delivery.DeliveredThrough[fault.Signal])
+		}
+		index := slices.IndexFunc(services, func(service *detect.Findings) bool { return service.Service == fault.Service })
+		if index < 0 {
+			return false
+		}
+		isGoingOn, hasEnded := episode.CheckFault(services[index], deliveredNanos)
+		if hasEnded || !isGoingOn && !a.previous.IsSearchSlow {
+			return false
+		}
+	}
+	return true
 }
 
 // hasNewSymptom reports whether a search would select a symptom of services that the last one has not had. It sorts

@@ -120,21 +120,37 @@ func (r *Record) isInherited(symptom *detect.Symptom) bool {
 	return inheritedExcess >= minShare*symptom.Degradation.Requests
 }
 
-// IsGoingOn reports whether findings, which are newer ones of the service that shows e, still have its fault at
-// endNanos. Any doubt gives false, because only a search weighs all signs of a recovery.
-func (e *Episode) IsGoingOn(findings *detect.Findings, endNanos int64) bool {
+// CheckFault reports what findings, which are newer ones of the service that shows e, say of its fault. Their records
+// have been delivered through deliveredNanos. Both results are false if they are too few to tell.
+func (e *Episode) CheckFault(findings *detect.Findings, deliveredNanos int64) (isGoingOn, hasEnded bool) {
 	const maxQuietNanos = int64(30 * time.Second)
-	fault, hasFault := e.Diagnosis.GetSymptom(), false
-	for index := range findings.Symptoms {
-		symptom := &findings.Symptoms[index]
-		if !symptom.CanDate(fault) {
-			continue
-		} else if !symptom.IsOngoing {
-			return false
-		}
-		hasFault = hasFault || symptom.LikelyEnd == 0 || symptom.LikelyEnd+symptom.IntervalNanos >= endNanos-maxQuietNanos
+	fault := e.Diagnosis.GetSymptom()
+	symptoms := selectMeasurements(findings, fault)
+	isOngoing := func(symptom detect.Symptom) bool { return symptom.IsOngoing }
+	switch {
+	case findings.RetiredFailures.End > e.Times.Start, len(symptoms) > 0 && !slices.ContainsFunc(symptoms, isOngoing):
+		return false, true
+	case len(symptoms) == 0: // A weak fault varies around the threshold of detection.
+		return fault.Evidence < detect.ClearEvidence, false
 	}
-	return hasFault && findings.RetiredFailures.End <= e.Times.Start
+	return slices.ContainsFunc(symptoms, func(symptom detect.Symptom) bool {
+		return symptom.IsOngoing &&
+			(symptom.LikelyEnd == 0 || symptom.LikelyEnd+symptom.IntervalNanos >= deliveredNanos-maxQuietNanos)
+	}), false
+}
+
+// selectMeasurements returns the symptoms of findings with the series of fault or, without any, with its degradation.
+func selectMeasurements(findings *detect.Findings, fault *detect.Symptom) []detect.Symptom {
+	symptoms := slices.DeleteFunc(slices.Clone(findings.Symptoms), func(symptom detect.Symptom) bool {
+		return !symptom.HasSameSeries(fault)
+	})
+	if len(symptoms) > 0 {
+		return symptoms
+	}
+	return slices.DeleteFunc(slices.Clone(findings.Symptoms), func(symptom detect.Symptom) bool {
+		isOfCalls := symptom.Kind == fault.Kind && symptom.Degradation != nil && symptom.Degradation.Calls[fault.Peer] > 0
+		return !symptom.CanDate(fault) && (!fault.IsOutbound || !isOfCalls)
+	})
 }
 
 // Continue returns the continuation of c for the window current. It shares the findings and the diagnoses, whose ongoing
