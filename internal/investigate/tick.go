@@ -45,9 +45,7 @@ func (e *Engine) SearchFleet(
 func (r reader) analyzeFleet(ctx context.Context, previous *analysis.Record, mayContinue bool) (*analysis.Content, error) {
 	defaultEnd := getDefaultEnd(r.snapshot.Epoch.SealedAt)
 	tick, _ := GetTick(r.snapshot.Epoch.SealedAt)
-	// The second tick of a window adds nothing while most senders are late.
-	isRepeated := mayContinue && tick > defaultEnd && previous != nil &&
-		(previous.Current.End >= defaultEnd || previous.IsDelayed)
+	isRepeated := mayContinue && tick > defaultEnd && previous != nil && previous.TickNanos == defaultEnd
 	end, err := r.findDeliveredEnd(ctx, defaultEnd, previous)
 	if err != nil || isRepeated && end < defaultEnd {
 		return nil, err
@@ -101,6 +99,7 @@ func (r reader) analyzeWindow(
 			return nil, err
 		}
 	}
+	content.TickNanos, _ = GetTick(r.snapshot.Epoch.SealedAt)
 	content.IsDelayed = end < getDefaultEnd(r.snapshot.Epoch.SealedAt)
 	found.stage.setDeliveryGaps(content)
 	return content, nil

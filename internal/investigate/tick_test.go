@@ -45,7 +45,7 @@ func TestTheSecondTickOfAWindowSearchesOnlyForAYoungSymptom(t *testing.T) {
 		testutil.ToFloat64(f.engine.examinedServices.WithLabelValues("screen")) != screenedCount {
 		t.Errorf("content=%+v, expected neither a record nor a screen", content)
 	}
-	f.record.Current.End = onset // As the first tick of that window leaves it, which has no record of the fault yet.
+	f.record.TickNanos = onset // As the first tick of that window leaves it, which has no record of the fault yet.
 	content := f.analyzeAt(onset + 10*second)
 	if content == nil || len(content.Episodes) != 1 || content.Current.End != onset+10*second {
 		t.Errorf("content=%+v, expected an episode in a window that has the open cell", content)

@@ -24,6 +24,7 @@ import (
 
 // Content is what a tick stores: the outcome of a fleet-wide search without windows, and the episodes of earlier ticks.
 type Content struct {
+	TickNanos int64
 	// Current is the window that was searched. It ends at the tick, unless IsDelayed because most senders are late.
 	Current   model.TimeRange
 	IsDelayed bool

@@ -52,7 +52,7 @@ type Analyzer struct {
 	census *census
 	// analyzing, reviewing and prefetching have the tenants for which this node runs that task.
 	analyzing, reviewing, prefetching sync.Map
-	reviews                           sync.Map // The *review of each tenant that no tick has taken.
+	reviews                           sync.Map // The last *review of each tenant.
 
 	tickDurations, reviewDurations, prefetchDurations, recordSizes prometheus.Histogram
 	stepDurations                                                  *prometheus.HistogramVec
@@ -184,7 +184,7 @@ func (a *Analyzer) publishRecord(
 	if err != nil { // A lost record must not stop all later ones.
 		a.Logger.Warn("the previous analysis is unreadable", "tenant", snapshot.Tenant, "error", err)
 	}
-	content, err := a.Engine.AnalyzeFleet(ctx, snapshot, a.takeReview(snapshot.Tenant, previous))
+	content, err := a.Engine.AnalyzeFleet(ctx, snapshot, a.selectPrevious(snapshot.Tenant, previous))
 	if err != nil {
 		return fmt.Errorf("after steps=%q: %w", timer.FormatServerTiming(), err)
 	} else if content == nil {

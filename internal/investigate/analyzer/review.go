@@ -30,8 +30,8 @@ type review struct {
 func (a *Analyzer) startReview(
 	ctx context.Context, tasks *sync.WaitGroup, snapshot catalog.Snapshot, record *analysis.Record,
 ) {
-	if _, isFinished := a.reviews.Load(snapshot.Tenant); isFinished {
-		return
+	if value, exists := a.reviews.Load(snapshot.Tenant); exists && value.(*review).record.SearchedNanos > record.SearchedNanos {
+		return // It has finished during the tick.
 	}
 	startExclusive(tasks, &a.reviewing, snapshot.Tenant, func() {
 		a.runTask(ctx, snapshot.Tenant, func(taskContext context.Context) error {
@@ -51,13 +51,16 @@ func (a *Analyzer) startReview(
 	})
 }
 
-// takeReview returns the record of the finished review of tenant if that is a later search than published, which can be
-// nil, and no erasure or restore has followed its epoch. Otherwise it returns published.
-func (a *Analyzer) takeReview(tenant string, published *analysis.Record) *analysis.Record {
-	value, _ := a.reviews.LoadAndDelete(tenant)
-	finished, exists := value.(*review)
-	if !exists || published == nil || finished.record.SearchedNanos <= published.SearchedNanos ||
-		!a.Store.IsPublishable(finished.epoch) {
+// selectPrevious returns the record of the finished review of tenant if that is a later search than published, which can
+// be nil, and no erasure or restore has followed its epoch. Otherwise it deletes the review, and returns published.
+func (a *Analyzer) selectPrevious(tenant string, published *analysis.Record) *analysis.Record {
+	value, exists := a.reviews.Load(tenant)
+	if !exists {
+		return published
+	}
+	finished := value.(*review)
+	if published == nil || finished.record.SearchedNanos <= published.SearchedNanos || !a.Store.IsPublishable(finished.epoch) {
+		a.reviews.CompareAndDelete(tenant, finished)
 		return published
 	}
 	return finished.record
