@@ -34,8 +34,8 @@ func (l *episodeLog) addRecord(record *analysis.Record) {
 	}
 }
 
-// logEpisodes runs the ticks of the last duration of c.
-func logEpisodes(ctx context.Context, c suite.Case, duration time.Duration) (*episodeLog, error) {
+// logEpisodes runs the ticks of the last duration of c, at least interval apart.
+func logEpisodes(ctx context.Context, c suite.Case, duration, interval time.Duration) (*episodeLog, error) {
 	input, _, err := c.Load()
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func logEpisodes(ctx context.Context, c suite.Case, duration time.Duration) (*ep
 	}
 	input.Batches = nil // The ticks need their memory.
 	log := &episodeLog{tickCountsByID: map[string]int{}}
-	return log, memory.VisitTicks(ctx, duration, log.addRecord)
+	return log, memory.VisitTicks(ctx, duration, interval, log.addRecord)
 }
 
 // countEpisodes writes the episodes of the selected cases, and their rate. Those of a healthy case are all false.
@@ -60,7 +60,7 @@ func countEpisodes(ctx context.Context, o options, output io.Writer) error {
 	group.SetLimit(max(o.workerCount, 1))
 	for index, c := range cases {
 		group.Go(func() (err error) {
-			logs[index], err = logEpisodes(ctx, c, o.tickDuration)
+			logs[index], err = logEpisodes(ctx, c, o.tickDuration, o.tickInterval)
 			return err
 		})
 	}
@@ -85,9 +85,13 @@ func countEpisodes(ctx context.Context, o options, output io.Writer) error {
 
 func describeEpisode(episode *analysis.Episode, tickCount int) string {
 	diagnosis, symptom := episode.Diagnosis, episode.Diagnosis.GetSymptom()
+	var links []string
+	for _, link := range diagnosis.Links[:min(len(diagnosis.Links), 4)] {
+		links = append(links, fmt.Sprintf("%s/%s:%.0f", link.Signal, link.Kind, link.Evidence))
+	}
 	return fmt.Sprintf("onset=%s age=%s ticks=%d cause=%s/%s probability=%.2f symptom=%s/%s/%q levels=%.3g,%.3g "+
-		"evidence=%.1f links=%d", time.Unix(0, episode.Times.Start).UTC().Format(time.TimeOnly),
+		"evidence=%.1f harmless=%.2f links=%q", time.Unix(0, episode.Times.Start).UTC().Format(time.TimeOnly),
 		time.Duration(episode.Times.End-episode.Times.Start), tickCount, diagnosis.Service, diagnosis.Kind,
 		diagnosis.Probability, symptom.Signal, symptom.Kind, symptom.Name+symptom.Peer+symptom.Host, symptom.Baseline,
-		symptom.Current, symptom.Evidence, len(diagnosis.Links))
+		symptom.Current, symptom.Evidence, diagnosis.HarmlessProbability, links)
 }

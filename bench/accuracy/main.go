@@ -28,7 +28,7 @@ type options struct {
 	caseID, url                         string
 	inputPath, outputPath, baselinePath string
 	workerCount                         int
-	tickDuration                        time.Duration
+	tickDuration, tickInterval          time.Duration
 	isByFamily, listsFailures           bool
 }
 
@@ -42,6 +42,7 @@ func main() {
 	flag.DurationVar(&o.Age, "age", 15*time.Second, "time from the onset to the request in the suites of young faults")
 	flag.DurationVar(&o.tickDuration, "ticks", 0, "count the episodes of all ticks in this last part of each case")
 	flag.BoolVar(&o.OmitsAnalysis, "no-analysis", false, "search without a standing analysis, as in a small tenant")
+	flag.DurationVar(&o.tickInterval, "tick-interval", 0, "least time between the ticks of -ticks; default: as in a cluster")
 	flag.StringVar(&o.DataDirectory, "data", "", "directory of the recordings")
 	flag.StringVar(&o.caseID, "case", "", "print the label and the report of the case with this ID")
 	flag.StringVar(&o.url, "url", "", "URL of a cluster without API keys; default: run the engine in this process")

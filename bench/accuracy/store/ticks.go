@@ -63,13 +63,19 @@ func (m *Memory) preloadRollups(ctx context.Context) error {
 	return m.Engine.Rollups.Preload(ctx, m.Snapshot, times)
 }
 
-// VisitTicks runs every tick of the last duration, and passes each record to visit. A tick can read all batches.
-func (m *Memory) VisitTicks(ctx context.Context, duration time.Duration, visit func(*analysis.Record)) error {
+// VisitTicks runs the ticks of the last duration, at least interval apart, and passes each record to visit. A tick can
+// read all batches.
+func (m *Memory) VisitTicks(ctx context.Context, duration, interval time.Duration, visit func(*analysis.Record)) error {
 	if err := m.preloadRollups(ctx); err != nil {
 		return err
 	}
 	var record *analysis.Record
+	var nextTime time.Time
 	for _, sealTime := range m.input.listSealTimes(duration) {
+		if sealTime.Before(nextTime) {
+			continue
+		}
+		nextTime = sealTime.Add(interval)
 		snapshot := m.Snapshot
 		snapshot.Epoch = new(*snapshot.Epoch)
 		snapshot.Epoch.SealedAt = sealTime.UnixNano()

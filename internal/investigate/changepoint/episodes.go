@@ -225,8 +225,11 @@ func (s *scanner) weighHarmlessShapes(shift *Shift, episodeCount int) {
 	}
 
 	if s.test.IsEpisodic { // A short history can fall between two episodes.
-		shift.LimitEvidence(MinEvidence + float64(TailIndex*portable.Log(1+size)) +
-			(s.GetDuration(history).Seconds()+seconds)/EpisodeSeconds - 1)
+		rarity := (s.GetDuration(history).Seconds()+seconds)/EpisodeSeconds - 1
+		if len(earlier) > 0 && !s.test.IsDecrease { // The pauses of a low rate are too short to tell its episodes apart.
+			rarity = min(rarity, 2*TailIndex*portable.Log(1+mass/earlier[0].mass))
+		}
+		shift.LimitEvidence(MinEvidence + float64(TailIndex*portable.Log(1+size)) + rarity)
 	}
 	isInitialLevel := len(earlier) == 1 && s.GetDuration(Interval{history.First, earlier[0].First}) < minHealthyDuration &&
 		4*s.GetDuration(earlier[0].Interval) > s.GetDuration(history)

@@ -8,8 +8,8 @@ import (
 // A shift of a few seconds can be a burst, which limits its evidence. That limit does not apply to a young symptom: one
 // in the spans, which is gross, or which many services have since the same time.
 
-// The least sizes of a gross young symptom. Its first cell dilutes it, so they are below those of a gross change.
-const youngFailureShare, youngRejectionShare, youngLatencyRatio = outageShare / 2, outageShare, 3.0
+// The least rises of the shares of a gross young symptom. Its first cell dilutes it.
+const youngFailureShare, youngRejectionShare = outageShare / 2, outageShare
 
 // canBeYoung reports whether only its duration keeps s from being clear.
 func (s *Symptom) canBeYoung() bool {
@@ -23,7 +23,7 @@ func (s *Symptom) isGrossAndYoung() bool {
 	case !s.canBeYoung():
 		return false
 	case s.Kind == Latency:
-		return s.Host+s.Version == "" && s.Current >= float64(youngLatencyRatio*s.Baseline)+degradedMillis
+		return s.Host+s.Version == "" && s.Current >= float64(degradedRatio*s.Baseline)+degradedMillis
 	case s.Kind == Rejections:
 		return s.Current-s.Baseline >= youngRejectionShare
 	default:
