@@ -87,6 +87,8 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Placing by load and capacity](weighted-placement.md) ([superseded](one-load-signal.md))
 - [One load signal](one-load-signal.md)
 - [A slow node forwards its investigations](forwarding-from-slow-nodes.md)
+- [Merging metrics by hour and by day](series-merges.md)
+- [Erasures without tracing](erasures-without-tracing.md)
 - [A zone outage at full size](zone-outage-at-full-size.md)
 
 ## Parts and tiers

@@ -88,3 +88,8 @@ Ticks took 10 to 55 s and 3 to 6 cores during those faults. No fleet-wide answer
 In the deep call graph even a healthy fleet is slow, because scopes have up to 250 services, and each healthy scope is a search.
 
 **Huge pages remain undecided.** `MADV_COLLAPSE` on half of the nodes converted only 12 to 30% of the heap on 11 of those 12, because the memory was fragmented. Their CPU time then fell no more clearly than that of the others.
+
+## Run 5
+
+**Question.** Do cheaper ticks, projections of healthy scopes and named symptoms, forwarding, and the rule for late records meet the required p99? And do they end the loop of run 4, with a slow node,
+without a zone, after a restart, and in wide faults?
