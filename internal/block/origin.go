@@ -107,6 +107,21 @@ func GetOriginIdentity(data []byte) semconv.Identity {
 	return semconv.Identity{Service: reader.ReadBytes(), Version: reader.ReadBytes(), Host: reader.ReadBytes()}
 }
 
+// VisitOriginValues calls visit with the value of each attribute of the resource and the scope of an encoded Origin.
+func VisitOriginValues(data []byte, visit func(Value)) {
+	_, _, rest := SplitOriginAtSource(data)
+	reader := wire.NewReader(rest)
+	for _, attributeField := range [...]uint64{1, 3} {
+		for message := wire.NewMessage(reader.ReadBytes()); message.Next(); {
+			if message.Tag == attributeField<<3|wire.Delimited {
+				_, value := ParseKeyValue(message.Bytes())
+				visit(value)
+			}
+		}
+		reader.ReadBytes() // The schema URL.
+	}
+}
+
 var originCache = NewParseCache(64<<20, parseOrigin)
 
 // ParseOrigin returns the parsed form of data from a process-wide cache. It does not retain data.

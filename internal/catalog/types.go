@@ -257,7 +257,8 @@ type Selector struct {
 	Services []string // Sorted. Empty selects all.
 	// A selected row has one of TraceIDs, if there are any, and a body with all of Substrings. Only a lookup index uses them.
 	TraceIDs, Substrings [][]byte
-	Limit                PlanLimit `cbor:"-"` // Only a plan uses it.
+	Values               []model.ValueSearch `cbor:"-"` // It also satisfies all of these.
+	Limit                PlanLimit           `cbor:"-"` // Only a plan uses it.
 }
 
 // PlannedPart is a part, and the rows of it that an epoch includes.

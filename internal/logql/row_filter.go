@@ -3,10 +3,13 @@ package logql
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/logql/syntax"
+	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/part/logbody"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/query/scan"
@@ -80,6 +83,33 @@ func newRowFilter(
 		return logPipeline.filterRows(ctx, source, rows)
 	}, append(logPipeline.demand.listColumns(), block.ColumnOrigin)
 }
+
+// appendValueSearches appends a search for each equality that filters require of an attribute or the trace ID.
+func appendValueSearches(searches []model.ValueSearch, filters []*syntax.LabelFilter) []model.ValueSearch {
+	for _, filter := range filters {
+		if filter.Matcher == nil {
+			if filter.Operator != "or" {
+				searches = appendValueSearches(searches, filter.Operands)
+			}
+			continue
+		}
+		name, _, _ := strings.Cut(filter.Matcher.Name, collisionSuffix)
+		if name != labelTraceID && isRecordField(name) || slices.Contains(derivedLabels, name) {
+			continue
+		}
+		var texts [][]byte
+		for _, value := range listAcceptedValues(filter.Matcher) {
+			texts = append(texts, []byte(value))
+		}
+		if search, ok := part.NewValueSearch(texts, name == labelTraceID); ok {
+			searches = append(searches, search)
+		}
+	}
+	return searches
+}
+
+// derivedLabels, like those of recordFields, can have a value that no attribute has.
+var derivedLabels = []string{labelService, labelScopeVersion, labelEventName, labelError, labelErrorDetails}
 
 // newBodyFilter returns the filter that keeps the rows that logPipeline, which is that of p, keeps.
 func (p *program) newBodyFilter(logPipeline *pipeline) *scan.BodyFilter {

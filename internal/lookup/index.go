@@ -1,8 +1,9 @@
-// Package lookup maintains an index from trace IDs and long tokens of log bodies to the parts that have them, so that
-// the cost of finding one does not grow with the number of parts. docs/formats/lookup-index.md describes its objects.
+// Package lookup maintains an index from trace IDs, attribute values and tokens of log bodies to the parts that have
+// them, so that the cost of finding one does not grow with the number of parts. docs/formats/lookup-index.md describes
+// its objects.
 //
 // Invariants:
-//   - A root that covers a part has a posting for each key of that part. Both are immutable.
+//   - A root that covers a part has a posting for each key of that part in the stated keySet. Both are immutable.
 //   - A plan loses only covered parts, so late, rewritten, restored and pinned parts need no coordination.
 //   - The index is derived data. No write waits for it, and the loss of any of its objects costs only time.
 package lookup
@@ -86,18 +87,16 @@ func New(options Options) *Index {
 // ClearCaches empties the cache.
 func (x *Index) ClearCaches() { x.cache.Clear() }
 
-// CompletePlan is Archive.ExpandManifests, but omits the parts that lack the trace IDs or substrings of selector, and
-// applies selector.Limit to the others.
+// CompletePlan is Archive.ExpandManifests, but omits the parts that lack the trace IDs, substrings or values of
+// selector, and applies selector.Limit to the others.
 func (x *Index) CompletePlan(ctx context.Context, plan *catalog.Plan, selector catalog.Selector) error {
-	current, minutes := x.searchPlan(ctx, plan, &selector)
-	isExcluded := func(entry *catalog.Part) bool { return !minutes.overlaps(getMinutes(entry)) }
-	isCovered := func(entry *catalog.Part) bool { return current != nil && current.covers(entry) }
-	if current != nil {
+	result := x.searchPlan(ctx, plan, &selector)
+	if result.root != nil {
 		plan.Parts = slices.DeleteFunc(plan.Parts, func(planned catalog.PlannedPart) bool {
-			return isExcluded(planned.Part) && isCovered(planned.Part)
+			return result.excludes(planned.Part, planned.Part)
 		})
 		plan.Manifests = slices.DeleteFunc(plan.Manifests, func(manifest *catalog.Part) bool {
-			return isExcluded(manifest) && isCovered(manifest)
+			return result.excludes(manifest, manifest)
 		})
 	}
 	if plan.ApplyLimit(&selector); len(plan.Manifests) == 0 {
@@ -105,7 +104,7 @@ func (x *Index) CompletePlan(ctx context.Context, plan *catalog.Plan, selector c
 	}
 	selector.Times = plan.GetTimes(&selector)
 	return x.options.Archive.ExpandManifests(ctx, plan, func(manifest, listed *catalog.Part) bool {
-		return selector.Matches(listed) && (!isCovered(manifest) || !isExcluded(listed))
+		return selector.Matches(listed) && (result.root == nil || !result.excludes(manifest, listed))
 	})
 }
 
@@ -121,21 +120,36 @@ func isWorthSearching(plan *catalog.Plan) bool {
 	return len(plan.Manifests) > 0 || len(plan.Parts) >= minPartCount || coldCount >= minColdPartCount
 }
 
-// searchPlan returns a root, or nil, and a superset of the minutes of its covered parts in plan that can match selector.
-func (x *Index) searchPlan(ctx context.Context, plan *catalog.Plan, selector *catalog.Selector) (*root, minuteSet) {
+// searchResult has, for each keySet, a superset of the minutes of the parts with those keys that can match a selector.
+type searchResult struct {
+	root    *root // Nil without a search.
+	minutes [keySetCount]minuteSet
+}
+
+// excludes reports whether listed, which is entry or one of its parts, cannot match.
+func (r *searchResult) excludes(entry, listed *catalog.Part) bool {
+	for keys, minutes := range r.minutes {
+		if !minutes.overlaps(getMinutes(listed)) && r.root.covers(entry, keySet(keys)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (x *Index) searchPlan(ctx context.Context, plan *catalog.Plan, selector *catalog.Selector) searchResult {
 	terms := listSearchTerms(selector)
-	if len(terms) == 0 || x.options.Bucket == nil || !isWorthSearching(plan) {
-		return nil, nil
+	if len(terms[longKeys])+len(terms[allKeys]) == 0 || x.options.Bucket == nil || !isWorthSearching(plan) {
+		return searchResult{}
 	}
 	rootContext, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	current, err := x.loadRoot(rootContext, x.options.Catalog.State().GetLookupRoot(selector.Tenant))
 	if err != nil {
-		return nil, nil
+		return searchResult{}
 	}
 	var plannedMinutes model.TimeRange
 	addEntry := func(entry *catalog.Part) {
-		if current.covers(entry) {
+		if current.covers(entry, longKeys) {
 			plannedMinutes = plannedMinutes.Union(getMinutes(entry))
 		}
 	}
@@ -145,11 +159,14 @@ func (x *Index) searchPlan(ctx context.Context, plan *catalog.Plan, selector *ca
 	for _, manifest := range plan.Manifests {
 		addEntry(manifest)
 	}
-	minutes := minuteSet{plannedMinutes}
-	for _, hashes := range terms {
-		minutes = x.searchRuns(ctx, current.Runs, hashes, minutes)
+	result, minutes := searchResult{root: current}, minuteSet{plannedMinutes}
+	for keys := range terms {
+		for _, hashes := range terms[keys] {
+			minutes = x.searchRuns(ctx, current.Runs, hashes, minutes)
+		}
+		result.minutes[keys] = minutes
 	}
-	return current, minutes
+	return result
 }
 
 func (x *Index) loadRoot(ctx context.Context, reference catalog.LookupRoot) (*root, error) {

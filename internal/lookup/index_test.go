@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -33,6 +34,7 @@ var testTime = time.Date(2027, 1, 7, 0, 0, 0, 0, time.UTC)
 type testHistory struct {
 	separatesSignals bool
 	erasures         []*catalog.Erasure
+	keys             keySet
 	*maintainer
 	t       *testing.T
 	state   *catalog.State
@@ -43,7 +45,7 @@ type testHistory struct {
 }
 
 func newTestHistory(t *testing.T) *testHistory {
-	h := &testHistory{t: t, state: catalog.NewState(), files: map[model.PartID][]byte{}}
+	h := &testHistory{t: t, state: catalog.NewState(), files: map[model.PartID][]byte{}, keys: allKeys}
 	h.requireSuccess(h.applyCommand(catalog.Command{Initialize: &catalog.InitializeCommand{
 		Cluster: catalog.Cluster{ID: 1, ShardCount: 1}, ClusterVersion: model.MaxClusterVersion,
 	}}))
@@ -101,6 +103,16 @@ func getPaymentID(id model.PartID, row int) string {
 	return fmt.Sprintf("pay_%016x", xxh3.Hash(getTraceID(id, row)))
 }
 
+func getOrderID(id model.PartID, row int) string { return "ORD-" + getNumber(id+1<<20, row)[:9] }
+
+func (h *testHistory) selectValue(text string, matchesTraceID bool) catalog.Selector {
+	search, ok := part.NewValueSearch([][]byte{[]byte(text)}, matchesTraceID)
+	if !ok {
+		h.t.Fatalf("text=%q has no key", text)
+	}
+	return catalog.Selector{Values: []model.ValueSearch{search}}
+}
+
 func (h *testHistory) storeFile(entry catalog.Part, data []byte) *catalog.Part {
 	entry.ID, entry.SizeBytes, entry.Checksum = model.PartID(len(h.files)+1), int64(len(data)), xxh3.Hash(data)
 	entry.Locations = []catalog.Location{{Tier: model.Cold}}
@@ -117,11 +129,13 @@ func (h *testHistory) addPart(age time.Duration) { h.addSignalPart(model.Logs, a
 func (h *testHistory) addSignalPart(signal model.Signal, age time.Duration) {
 	id, rows := model.PartID(len(h.files)+1), make([]blocktest.Row, rowsPerPart)
 	for row := range rows {
-		text := fmt.Sprintf("successfully settled\n%s for %s%s%s", getPaymentID(id, row),
+		text := fmt.Sprintf("successfully settled\n%s of %s%s for %s%s%s", getPaymentID(id, row),
+			getOrderID(id, row), []string{"", "", "5", "x12345"}[row%4],
 			[]string{"", "ref", "91"}[row%3], getNumber(id, row), []string{"", "7"}[row%2])
 		rows[row] = blocktest.Row{
 			"time": testTime.Add(-age - time.Duration(row)*time.Minute).UnixNano(), "service": "api", "trace_id": getTraceID(id, row),
-			"body": []any{text, text, text, map[string]any{"message": " " + text}, []any{1, text}}[row%5],
+			"attr.account": []any{"A" + getOrderID(id, row), map[string]any{"ids": []any{"A" + getOrderID(id, row)}}}[row%2],
+			"body":         []any{text, text, text, map[string]any{"message": " " + text}, []any{1, text}}[row%5],
 		}
 	}
 	file, err := part.Encode([]*block.Block{blocktest.Build(testTenant, signal, rows...)}, part.Options{})
@@ -150,7 +164,7 @@ func (h *testHistory) runUpdate(checksRuns bool) (isChanged bool, err error) {
 	slices.SortFunc(h.entries, compareNewestFirst)
 	u := &update{
 		maintainer: h.maintainer, tenant: testTenant, entries: h.entries, currentMinute: testTime.Unix() / 60, checksRuns: checksRuns,
-		separatesSignals: h.separatesSignals, erasures: h.erasures,
+		separatesSignals: h.separatesSignals, erasures: h.erasures, keys: h.keys,
 	}
 	return u.commitNextRoot(h.t.Context())
 }
@@ -189,6 +203,9 @@ func (h *testHistory) verifySearches(entries []*catalog.Part, id model.PartID, r
 		{TraceIDs: [][]byte{getTraceID(0, 0), getTraceID(id, row)}},
 		{Substrings: [][]byte{[]byte(" successfully"), []byte(getPaymentID(id, row))}},
 		{Substrings: [][]byte{[]byte(getNumber(id, row))}},
+		{Substrings: [][]byte{[]byte(" successfully"), []byte(getOrderID(id, row))}},
+		h.selectValue("A"+getOrderID(id, row), false),
+		h.selectValue(hex.EncodeToString(getTraceID(id, row)), true),
 	} {
 		ids := h.planParts(entries, selector)
 		maxPartCount = max(maxPartCount, len(ids))
@@ -229,7 +246,8 @@ func TestSearchesFindTheirRowsInAnyStateOfTheIndex(t *testing.T) {
 	for seed := range uint64(10) {
 		h, random := newTestHistory(t), rand.New(rand.NewPCG(seed, 0))
 		var pinned []*catalog.Part
-		for range 200 {
+		for step := range 200 {
+			h.keys = keySet(step / 100)
 			switch action := random.IntN(20); {
 			case action < 8:
 				h.addPart(time.Duration(random.IntN(100*24)) * time.Hour)
@@ -265,6 +283,33 @@ func newIndexedHistory(t *testing.T) *testHistory {
 	}
 	h.completeIndex()
 	return h
+}
+
+func TestIndexOfAnEarlierReleaseServesWhileItGainsKeys(t *testing.T) {
+	h := newTestHistory(t)
+	for index := range 60 {
+		h.addPart(time.Duration(2+index) * day)
+	}
+	for range maxExpandedManifests + 2 {
+		h.archiveParts(3)
+	}
+	h.keys = longKeys
+	h.completeIndex()
+	if ids := h.planParts(h.entries, h.selectValue("an absent value", false)); len(ids) != len(h.parts) {
+		t.Errorf("part_count=%d for a value, expected all %d, because the root states no value keys", len(ids), len(h.parts))
+	}
+	h.keys = allKeys
+	var err error
+	for isChanged := true; isChanged; h.requireSuccess(err) {
+		if ids := h.planParts(h.entries, catalog.Selector{TraceIDs: [][]byte{getTraceID(0, 0)}}); len(ids) > 0 {
+			t.Fatalf("parts=%v for an absent trace, expected none", ids)
+		}
+		isChanged, err = h.runUpdate(false)
+	}
+	if current := h.completeIndex(); len(current.covered) != len(h.entries) {
+		t.Errorf("covered_count=%d, expected one for each of the %d entries", len(current.covered), len(h.entries))
+	}
+	h.verifyExactPlans()
 }
 
 func TestLostObjectsAreRebuilt(t *testing.T) {
@@ -304,7 +349,7 @@ func TestRetentionAndSweepsDeleteObjects(t *testing.T) {
 	for _, r := range current.Runs {
 		postingCount, expectedCount = postingCount+r.PostingCount, expectedCount+r.countObjects()
 	}
-	const maxKeysPerPart = 5 * rowsPerPart
+	const maxKeysPerPart = 8 * rowsPerPart
 	if limit := int64(2 * len(h.entries) * maxKeysPerPart); postingCount > limit {
 		t.Errorf("posting_count=%d after the expiry of most parts, expected at most %d", postingCount, limit)
 	}
@@ -332,7 +377,7 @@ func TestPostingsOutliveTheirPartsByAtMostADay(t *testing.T) {
 		t.Error("the runs were rewritten after the expiry of 6 hours, expected no change")
 	}
 	h.entries = h.entries[:35]
-	hashes := listSearchTerms(&catalog.Selector{Substrings: [][]byte{[]byte(getNumber(oldest.ID, 0))}})[0]
+	hashes := listSearchTerms(&catalog.Selector{Substrings: [][]byte{[]byte(getNumber(oldest.ID, 0))}})[longKeys][0]
 	if minutes := h.searchRuns(t.Context(), h.completeIndex().Runs, hashes, minuteSet{getMinutes(oldest)}); len(minutes) > 0 {
 		t.Errorf("the key of an expired part has minutes=%v after the expiry of 30 hours, expected none", minutes)
 	}
@@ -351,14 +396,16 @@ func TestPostingsOfAnExpiredSignalAreDropped(t *testing.T) {
 	for _, isSeparatedFromStart := range []bool{false, true} {
 		h, logsOnly := newTestHistory(t), newTestHistory(t)
 		for index := range 10 {
-			h.addPart(time.Duration(2+index) * day)
-			h.addSignalPart(model.Traces, time.Duration(2+index)*day)
-			logsOnly.addPart(time.Duration(2+index) * day)
+			for _, history := range []*testHistory{h, logsOnly} { // The keys of a part depend on its ID.
+				history.addPart(time.Duration(2+index) * day)
+				history.addSignalPart(model.Traces, time.Duration(2+index)*day)
+			}
 		}
 		h.separatesSignals = isSeparatedFromStart
 		h.completeIndex()
 		h.separatesSignals = true
-		h.entries = slices.DeleteFunc(h.entries, func(entry *catalog.Part) bool { return entry.Segments[0].Signal == model.Traces })
+		hasSpans := func(entry *catalog.Part) bool { return entry.Segments[0].Signal == model.Traces }
+		h.entries, logsOnly.entries = slices.DeleteFunc(h.entries, hasSpans), slices.DeleteFunc(logsOnly.entries, hasSpans)
 		countPostings := func(current *root) (postingCount int64) {
 			for _, r := range current.Runs {
 				postingCount += r.PostingCount
@@ -377,7 +424,9 @@ func TestErasureDeletesTheRunsOfItsParts(t *testing.T) {
 	masked := h.entries[0]
 	h.entries = h.entries[1:]
 	findMinutes := func(current *root) minuteSet {
-		hashes := listSearchTerms(&catalog.Selector{Substrings: [][]byte{[]byte(getNumber(masked.ID, 0))}})[0]
+		hashes := slices.Concat(
+			listSearchTerms(&catalog.Selector{Substrings: [][]byte{[]byte(getNumber(masked.ID, 0))}})[longKeys][0],
+			listSearchTerms(new(h.selectValue("A"+getOrderID(masked.ID, 0), false)))[allKeys][0])
 		return h.searchRuns(t.Context(), current.Runs, hashes, minuteSet{getMinutes(masked)})
 	}
 	before := h.completeIndex()

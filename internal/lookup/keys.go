@@ -11,74 +11,119 @@ import (
 	"github.com/epochstore/epochstore/internal/query/kernel"
 )
 
-// The keys of a text are the first keyBytes of each token, which is a maximal run of ASCII letters and digits, and each
-// keyBytes consecutive digits. A search for a bare number thus has a key although it can be the end of a longer token.
+// The long keys of a text are the first keyBytes of each token, which is a maximal run of ASCII letters and digits, and
+// each keyBytes consecutive digits. A search for a bare number thus has a key although it can be the end of a longer
+// token. Its short keys are those of the filters of parts.
 const keyBytes = 12
+
+// keySet is the keys that the index has of a part. Each has those of the sets before it.
+type keySet int
+
+const (
+	longKeys keySet = iota // Trace IDs and long keys, as up to release 0.6.0.
+	allKeys                // Also short keys and value keys.
+	keySetCount
+)
 
 // The limits on the reads of one search.
 const maxTraceIDCount, maxTermCount = 16, 2
 
 func isDigit(character byte) bool { return character-'0' < 10 }
 
-// appendTextHashes appends the hashes of the keys of text. Unless isWhole, those are the keys of all texts that
-// contain it.
-func appendTextHashes(hashes []int64, text []byte, isWhole bool) []int64 {
-	tokenLength, digitCount := 0, 0
-	if !isWhole {
-		tokenLength = keyBytes
+func isAlphanumeric(character byte) bool { return isDigit(character) || (character|0x20)-'a' < 26 }
+
+// visitTextKeys calls visit with the keys of text. Unless isWhole, it selects some that all texts which contain it have.
+func visitTextKeys(text []byte, isWhole bool, visit func(key []byte)) {
+	for start := 0; start+logbody.ShortKeyBytes <= len(text); {
+		end := start
+		for end < len(text) && isAlphanumeric(text[end]) {
+			end++
+		}
+		token, isDelimited := text[start:end], isWhole || start > 0
+		if isDelimited && len(token) >= logbody.ShortKeyBytes && (isWhole || len(token) < keyBytes) &&
+			logbody.HasShortKey(token) {
+			visit(token[:logbody.ShortKeyBytes])
+		}
+		for index, digitCount := 0, 0; len(token) >= keyBytes && index < len(token); index++ {
+			if digitCount++; !isDigit(token[index]) {
+				digitCount = 0
+			}
+			if isDelimited && index+1 == keyBytes || digitCount >= keyBytes {
+				visit(token[index+1-keyBytes : index+1])
+			}
+		}
+		start = end + 1
 	}
-	for index, character := range text {
-		switch {
-		case isDigit(character):
-			tokenLength, digitCount = tokenLength+1, digitCount+1
-		case (character|0x20)-'a' < 26:
-			tokenLength, digitCount = tokenLength+1, 0
-		default:
-			tokenLength, digitCount = 0, 0
+}
+
+// listSearchTerms returns lists of hashes, by the first set that has their keys. A part with a selected row has one
+// hash of each list.
+func listSearchTerms(selector *catalog.Selector) (terms [keySetCount][][]int64) {
+	if count := len(selector.TraceIDs); 0 < count && count <= maxTraceIDCount {
+		var hashes []int64
+		for _, traceID := range selector.TraceIDs {
+			hashes = append(hashes, hashKey(traceID))
 		}
-		if tokenLength == keyBytes || digitCount >= keyBytes {
-			hashes = append(hashes, hashKey(text[index+1-keyBytes:index+1]))
-		}
+		return [keySetCount][][]int64{longKeys: {hashes}}
+	}
+	for _, substring := range selector.Substrings {
+		visitTextKeys(substring, false, func(key []byte) {
+			set := longKeys
+			if len(key) < keyBytes {
+				set = allKeys
+			}
+			terms[set] = append(terms[set], []int64{hashKey(key)})
+		})
+	}
+	for _, search := range selector.Values {
+		terms[allKeys] = append(terms[allKeys], appendValueHashes(nil, search.Keys))
+	}
+	for set := range terms {
+		slices.Reverse(terms[set]) // An identifier usually follows its field name.
+		terms[set] = terms[set][:min(len(terms[set]), maxTermCount)]
+	}
+	return terms
+}
+
+func appendValueHashes(hashes []int64, keys []uint64) []int64 {
+	for _, key := range keys {
+		hashes = append(hashes, int64(key)&^minuteMask)
 	}
 	return hashes
 }
 
-// listSearchTerms returns lists of hashes. A part with a selected row has one hash of each list.
-func listSearchTerms(selector *catalog.Selector) (terms [][]int64) {
-	var hashes []int64
-	if count := len(selector.TraceIDs); 0 < count && count <= maxTraceIDCount {
-		for _, traceID := range selector.TraceIDs {
-			hashes = append(hashes, hashKey(traceID))
-		}
-		return [][]int64{hashes}
-	}
-	for _, substring := range selector.Substrings {
-		hashes = appendTextHashes(hashes, substring, false)
-	}
-	slices.Reverse(hashes) // An identifier usually follows its field name.
-	return slices.Collect(slices.Chunk(hashes[:min(len(hashes), maxTermCount)], 1))
-}
-
-// readBlockHashes returns the hashes of the keys of a block, with repetitions.
+// readBlockHashes returns the hashes of allKeys of a block, with repetitions.
 func readBlockHashes(ctx context.Context, reader *part.Reader, blockIndex int) (hashes []int64, err error) {
-	addText := func(text []byte) { hashes = appendTextHashes(hashes, text, true) }
-	rows := block.GetRowSequence(reader.ListBlocks()[blockIndex].RowCount)
-	source, err := reader.ReadRowsWithView(ctx, blockIndex, []string{block.ColumnBody, block.ColumnTraceID}, rows, &logbody.View{})
+	addText := func(text []byte) {
+		visitTextKeys(text, true, func(key []byte) { hashes = append(hashes, hashKey(key)) })
+	}
+	info, names := &reader.ListBlocks()[blockIndex], []string{block.ColumnBody, block.ColumnTraceID}
+	for index := range info.Columns {
+		if info.Columns[index].HasValueKeys() {
+			names = append(names, info.Columns[index].Name)
+		}
+	}
+	source, err := reader.ReadRowsWithView(ctx, blockIndex, names, block.GetRowSequence(info.RowCount), &logbody.View{})
 	if err != nil {
 		return nil, err
 	}
+	var values part.ValueKeys
 	for index := range source.Columns {
-		column := &source.Columns[index]
-		for valueIndex := range column.Len() {
-			if value := column.GetValue(valueIndex); column.Name == block.ColumnTraceID {
-				hashes = append(hashes, hashKey(value.Bytes))
-			} else {
-				kernel.VisitSearchedTexts(value, addText)
+		switch column := &source.Columns[index]; column.Name {
+		case block.ColumnTraceID:
+			for valueIndex := range column.Len() {
+				hashes = append(hashes, hashKey(column.GetValue(valueIndex).Bytes))
 			}
+		case block.ColumnBody:
+			for valueIndex := range column.Len() {
+				kernel.VisitSearchedTexts(column.GetValue(valueIndex), addText)
+			}
+		default:
+			values.AddColumn(column)
 		}
 	}
 	_, err = reader.FilterBodies(ctx, blockIndex, nil, func(bodies *logbody.Bodies, _ []uint32) ([]uint32, error) {
-		return nil, bodies.VisitWords(keyBytes, addText)
+		return nil, bodies.VisitWords(logbody.ShortKeyBytes, addText)
 	})
-	return hashes, err
+	return appendValueHashes(hashes, values.Keys), err
 }

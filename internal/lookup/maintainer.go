@@ -131,14 +131,17 @@ func (m *maintainer) runPass(ctx context.Context) (isChanged bool, err error) {
 	nodes, isCheckDue, settled := state.ListNodes(), state.GetLeaseTime() >= m.nextCheck, map[string]int64{}
 	var updates []*update
 	m.entryCount = 0
-	erasures := listSettledErasures(state)
+	erasures, keys := listSettledErasures(state), allKeys
+	if state.GetClusterVersion() < model.Version070 { // Release 0.6.0 would not recognize the entries.
+		keys = longKeys
+	}
 	for tenant, entries := range listEntries(state) {
 		if m.entryCount += len(entries); !m.isAssigned(nodes, tenant) {
 			continue
 		}
 		inputHash := int64(xxh3.HashString(state.GetLookupRoot(tenant).Name))
 		for _, entry := range entries {
-			inputHash += identifyEntry(entry)
+			inputHash += identifyEntry(entry, keys)
 		}
 		for _, erasure := range erasures[tenant] {
 			inputHash += int64(identifyErasure(erasure))
@@ -148,7 +151,7 @@ func (m *maintainer) runPass(ctx context.Context) (isChanged bool, err error) {
 			periods := state.GetRetention().Current.GetPeriods(tenant)
 			updates = append(updates, &update{
 				separatesSignals: periods[model.Traces] != periods[model.Logs],
-				maintainer:       m, tenant: tenant, entries: entries, checksRuns: isCheckDue,
+				maintainer:       m, tenant: tenant, entries: entries, checksRuns: isCheckDue, keys: keys,
 				currentMinute: state.GetRetentionTime() / int64(time.Minute), erasures: erasures[tenant],
 			})
 		}

@@ -22,7 +22,7 @@ import (
 
 const (
 	clusterPrefixFormat = "lookup/%016x/"
-	// formatVersion covers the objects and the choice of keys. An index of another version is rebuilt.
+	// formatVersion covers the objects and the choice of longKeys. An index of another version is rebuilt.
 	formatVersion = 1
 	checksumBytes = 8
 	offsetBytes   = 4
@@ -40,10 +40,15 @@ type root struct {
 }
 
 // identifyEntry depends only on the file, because a recovery can give a part ID to another part.
-func identifyEntry(entry *catalog.Part) int64 { return int64(entry.Checksum) + entry.Times.End }
+func identifyEntry(entry *catalog.Part, keys keySet) int64 {
+	return int64(entry.Checksum) + entry.Times.End + int64(keys)
+}
 
-func (r *root) covers(entry *catalog.Part) bool {
-	_, isCovered := slices.BinarySearch(r.covered, identifyEntry(entry))
+// covers reports whether r has at least keys of entry.
+func (r *root) covers(entry *catalog.Part, keys keySet) (isCovered bool) {
+	for ; keys < keySetCount && !isCovered; keys++ {
+		_, isCovered = slices.BinarySearch(r.covered, identifyEntry(entry, keys))
+	}
 	return isCovered
 }
 

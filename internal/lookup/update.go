@@ -35,12 +35,15 @@ type update struct {
 	entries       []*catalog.Part // All that the index is to cover, from the newest to the oldest.
 	currentMinute int64
 	checksRuns    bool
+	keys          keySet             // What the next root states of the entries that it covers.
 	erasures      []*catalog.Erasure // Those that had changed their last row before entries were listed.
 	// separatesSignals means that spans and logs have different retention periods.
 	separatesSignals bool
 
 	previous *root
 	next     root
+	// outdated has the entries with only longKeys, which stay searchable by those until they are indexed again.
+	outdated []*catalog.Part
 
 	mutex       sync.Mutex
 	damagedRuns []run
@@ -117,7 +120,10 @@ func (u *update) buildNextRoot(ctx context.Context) error {
 		covered = u.discardRun(damaged, covered)
 	}
 	for _, entry := range covered {
-		u.next.covered = append(u.next.covered, identifyEntry(entry))
+		u.next.covered = append(u.next.covered, identifyEntry(entry, u.keys))
+	}
+	for _, entry := range u.outdated {
+		u.next.covered = append(u.next.covered, identifyEntry(entry, longKeys))
 	}
 	slices.Sort(u.next.covered)
 	return nil
@@ -126,7 +132,9 @@ func (u *update) buildNextRoot(ctx context.Context) error {
 // discardRun removes a run from u.next, and returns the entries that are still covered.
 func (u *update) discardRun(discarded run, covered []*catalog.Part) []*catalog.Part {
 	u.next.removeRuns(func(r run) bool { return r.Name == discarded.Name })
-	return slices.DeleteFunc(covered, func(entry *catalog.Part) bool { return getMinutes(entry).Overlaps(discarded.Minutes) })
+	isAffected := func(entry *catalog.Part) bool { return getMinutes(entry).Overlaps(discarded.Minutes) }
+	u.outdated = slices.DeleteFunc(u.outdated, isAffected)
+	return slices.DeleteFunc(covered, isAffected)
 }
 
 // findFirstMinutes returns, for each run.Signal, the first minute of u.entries, or math.MaxInt64.
@@ -159,7 +167,7 @@ func (u *update) divideEntries(ctx context.Context) (covered, uncovered []*catal
 	expandedCount := 0
 	for _, entry := range u.entries {
 		switch {
-		case u.previous.covers(entry):
+		case u.checkCoverage(entry):
 			covered = append(covered, entry)
 		case entry.Kind != catalog.Manifest:
 			uncovered = append(uncovered, entry)
@@ -170,7 +178,7 @@ func (u *update) divideEntries(ctx context.Context) (covered, uncovered []*catal
 			}
 			coveredCount, uncoveredCount := len(covered), len(uncovered)
 			for index := range slices.Backward(parts) {
-				if listed := &parts[index]; u.previous.covers(listed) {
+				if listed := &parts[index]; u.checkCoverage(listed) {
 					covered = append(covered, listed)
 				} else if countIndexedRows(listed) > 0 {
 					uncovered = append(uncovered, listed)
@@ -184,6 +192,15 @@ func (u *update) divideEntries(ctx context.Context) (covered, uncovered []*catal
 		}
 	}
 	return covered, uncovered
+}
+
+// checkCoverage reports whether the previous root has u.keys of entry. If it has fewer, entry joins u.outdated.
+func (u *update) checkCoverage(entry *catalog.Part) bool {
+	isCovered := u.previous.covers(entry, u.keys)
+	if !isCovered && u.previous.covers(entry, longKeys) {
+		u.outdated = append(u.outdated, entry)
+	}
+	return isCovered
 }
 
 // selectBatch returns the first of the uncovered parts, or none if they can wait.

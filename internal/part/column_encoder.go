@@ -31,6 +31,7 @@ type columnEncoder struct {
 	frames      pack.FrameWriter
 	bodies      logbody.Encoder
 	references  []logbody.Reference
+	keys        ValueKeys // Those of the token filter of the current block.
 
 	// compressesSelectively is set for a block that the first merge encodes again. It omits the compression of data
 	// that seldom shrinks. See journal/ingest-cpu-0.7.0.md.
@@ -114,6 +115,15 @@ func (e *columnEncoder) encodeNumbers(info *ColumnInfo, values []int64) {
 	default:
 		info.layout, e.pages[1] = layoutPlain, appendPlainNumbers(e.pages[1], values)
 	}
+}
+
+// getEncodedValues returns column, which e has just encoded as info, without the repeats that e has found.
+func (e *columnEncoder) getEncodedValues(column *block.Column, info *ColumnInfo) *block.Column {
+	values := &block.Column{Name: column.Name, Type: column.Type, Ints: column.Ints, Dictionary: e.interner.Dictionary}
+	if info.layout == layoutDictionary {
+		values.Ints = e.numbers
+	}
+	return values
 }
 
 // internNumbers sets e.numbers and e.codes, unless values has too many distinct values for a dictionary.

@@ -2,9 +2,7 @@ package part
 
 import (
 	"context"
-	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -183,40 +181,48 @@ func (r *Reader) MayContainTraceID(ctx context.Context, traceIDs ...[]byte) ([]b
 // MayContainSubstring returns, by block index, whether the block can have a String body that contains substring.
 // It accepts any substring, but excludes a block with bodies only if substring has a long token, such as an identifier.
 func (r *Reader) MayContainSubstring(ctx context.Context, substring []byte) ([]bool, error) {
-	const maxProbeCount = 3
-	keys := logbody.GetSearchKeys(substring)
+	const maxProbeCount = 4
 	mayContain := make([]bool, len(r.blocks))
 	for index := range r.blocks {
 		mayContain[index] = findBodyColumn(&r.blocks[index]) != nil
 	}
-	// intersect applies a key to the blocks that have no token longer than maxTokenLength.
-	intersect := func(key uint64, maxTokenLength int) error {
+	keys := logbody.ListSearchKeys(substring)
+	for _, key := range keys[:min(len(keys), maxProbeCount)] {
 		var hasKey []bool
 		for index := range r.blocks {
-			if !mayContain[index] || r.blocks[index].maxTokenLength > maxTokenLength {
+			info := &r.blocks[index]
+			if !mayContain[index] || info.maxTokenLength > key.MaxTokenLength || key.IsShort && !info.HasIDKeys {
 				continue
 			}
 			if hasKey == nil {
 				var err error
-				hasKey, err = r.probeFilter(ctx, tokenFilter, key)
-				if err != nil {
-					return err
+				if hasKey, err = r.probeFilter(ctx, tokenFilter, key.Key); err != nil {
+					return nil, err
 				}
 			}
 			mayContain[index] = hasKey[index]
 		}
-		return nil
-	}
-	slices.Reverse(keys.Delimited) // An identifier usually follows its field name.
-	for _, key := range keys.Delimited[:min(len(keys.Delimited), maxProbeCount)] {
-		if err := intersect(key, math.MaxInt); err != nil {
-			return nil, err
-		}
-	}
-	if keys.LeadingLength > 0 {
-		if err := intersect(keys.Leading, keys.LeadingLength); err != nil {
-			return nil, err
-		}
 	}
 	return mayContain, nil
+}
+
+// MayContainValue returns, by block index, whether a block with HasIDKeys can have a row that search selects.
+func (r *Reader) MayContainValue(ctx context.Context, search model.ValueSearch) ([]bool, error) {
+	mayContain, err := r.probeFilter(ctx, tokenFilter, search.Keys...)
+	if err != nil || !search.MatchesTraceID {
+		return mayContain, err
+	}
+	hasTraceID, err := r.probeFilter(ctx, traceFilter, search.Keys...)
+	for index := range hasTraceID {
+		mayContain[index] = mayContain[index] || hasTraceID[index]
+	}
+	return mayContain, err
+}
+
+// GetValueProbeBytes returns about how many bytes MayContainValue reads for one key.
+func (r *Reader) GetValueProbeBytes() int64 {
+	if pages := r.filterPages[tokenFilter]; len(pages) > 0 {
+		return pages[0].sizeBytes
+	}
+	return 0
 }

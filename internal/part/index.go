@@ -27,6 +27,8 @@ type BlockInfo struct {
 	Times     model.TimeRange
 	Services  []ServiceRows // Sorted by service.
 	Columns   []ColumnInfo  // Sorted by name, then type.
+	// HasIDKeys means that the token filter also has short keys and those of attribute values, as from release 0.7.0.
+	HasIDKeys bool
 
 	filterLineCounts [filterCount]int
 	maxTokenLength   int

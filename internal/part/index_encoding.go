@@ -14,6 +14,10 @@ import (
 // invalidTextFlag is stored in one number with the layout of a column.
 const invalidTextFlag = 8
 
+// idKeysFlag is stored in one number with the longest token of a block. Release 0.6.0 takes it for a length, which
+// only weakens its filter, and copies it with the block.
+const idKeysFlag = 1 << 31
+
 // indexEncoder writes each string once, and each offset and time relative to the previous one.
 type indexEncoder struct {
 	buffer      []byte
@@ -46,7 +50,11 @@ func (e *indexEncoder) appendExtent(value extent) {
 
 func (e *indexEncoder) appendBlock(info *BlockInfo) {
 	e.appendString(info.Tenant)
-	e.appendNumbers(int(info.Signal), info.maxTokenLength)
+	tokenFlags := min(info.maxTokenLength, idKeysFlag-1)
+	if info.HasIDKeys {
+		tokenFlags |= idKeysFlag
+	}
+	e.appendNumbers(int(info.Signal), tokenFlags)
 	e.appendNumbers(info.filterLineCounts[:]...)
 	e.appendNumbers(len(info.Services))
 	for _, rows := range info.Services {
@@ -132,7 +140,8 @@ func (d *indexDecoder) readExtent() extent {
 
 func (d *indexDecoder) readBlock(info *BlockInfo) {
 	info.Tenant, info.Signal = d.readString(), model.Signal(d.readNumber(model.SignalCount-1))
-	info.maxTokenLength = d.readNumber(math.MaxUint32)
+	tokenFlags := d.readNumber(math.MaxUint32)
+	info.maxTokenLength, info.HasIDKeys = tokenFlags&^idKeysFlag, tokenFlags&idKeysFlag != 0
 	for filter := range info.filterLineCounts {
 		info.filterLineCounts[filter] = d.readNumber(math.MaxInt32)
 	}

@@ -119,6 +119,9 @@ func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes i
 		return getColumnRank(source.Columns[a].Name) - getColumnRank(source.Columns[b].Name)
 	})
 	var filters [filterCount][]byte
+	keys := &w.encoder.keys
+	keys.Reset()
+	info.HasIDKeys = source.Signal != model.Metrics
 	for _, index := range order {
 		column := &source.Columns[index]
 		if column.Len() == 0 {
@@ -131,11 +134,14 @@ func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes i
 		switch {
 		case info.Columns[index].layout == layoutTemplates:
 			tokens := &w.encoder.bodies.Tokens
-			filters[tokenFilter], info.maxTokenLength = buildFilter(tokenFilter, tokens.Keys), tokens.MaxLength
+			keys.Keys, info.maxTokenLength = append(keys.Keys, tokens.Keys...), tokens.MaxLength
 		case column.Name == block.ColumnTraceID && column.Type == block.Bytes:
 			filters[traceFilter] = buildTraceFilter(&w.encoder.interner.Dictionary)
+		case info.HasIDKeys && info.Columns[index].HasValueKeys():
+			keys.AddColumn(w.encoder.getEncodedValues(column, &info.Columns[index]))
 		}
 	}
+	filters[tokenFilter] = buildFilter(tokenFilter, keys.Keys)
 	if len(info.Services) > 1 && w.isMerge {
 		w.serviceBytes = appendServiceBytes(w.serviceBytes, len(w.blocks), &info, source, bodies)
 	}

@@ -267,7 +267,7 @@ func (e *Encoder) appendValues(values *block.Dictionary) {
 	for _, end := range values.Ends {
 		minLength, maxLength, start = min(minLength, int(end)-start), max(maxLength, int(end)-start), int(end)
 	}
-	if maxLength >= keyBytes {
+	if maxLength >= ShortKeyBytes {
 		e.Tokens.addWords(values)
 	}
 	prefix := e.removePrefix(values)

@@ -36,7 +36,7 @@ func parseEncoded(data []byte, bodyCount int) (*Bodies, error) {
 var wordPatterns = []string{
 	`[0-9]{1,3}`, `[1-9][0-9]{0,6}`, `0[0-9]{2}`, `[0-9]{17,20}`, `[0-9a-f]{4}`, `[0-9a-f]{11}`,
 	`[0-9A-F]{12}`, `id_[0-9a-f]{10}`,
-	`x[0-9]{0,2}`, `GET|POST|ab`, `[a-c_]{1,3}`, `[a-zA-Z0-9_]{7,40}`, `constant`,
+	`[0-9]{7,9}`, `x[0-9]{6,8}`, `[0-9a-f]{8}`, `x[0-9]{0,2}`, `GET|POST|ab`, `[a-c_]{1,3}`, `[a-zA-Z0-9_]{7,40}`, `constant`,
 }
 
 // drawLines returns lines from a few statements, so that templates form, widen and conflict.
@@ -164,12 +164,8 @@ func checkSearch(t *rapid.T, bodies *Bodies, lines []string, substring string, t
 	if err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("Search(%q) = %v, error=%v, expected %v", substring, actual, err, expected)
 	}
-	keys := GetSearchKeys([]byte(substring))
-	if keys.LeadingLength > 0 && tokens.MaxLength <= keys.LeadingLength {
-		keys.Delimited = append(keys.Delimited, keys.Leading)
-	}
-	for _, key := range keys.Delimited {
-		if len(expected) > 0 && !slices.Contains(tokens.Keys, key) {
+	for _, key := range ListSearchKeys([]byte(substring)) {
+		if len(expected) > 0 && tokens.MaxLength <= key.MaxTokenLength && !slices.Contains(tokens.Keys, key.Key) {
 			t.Fatalf("the tokens lack a key of substring=%q", substring)
 		}
 	}

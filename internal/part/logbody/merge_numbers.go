@@ -20,7 +20,7 @@ func (e *Encoder) appendMergedNumbers(sources []slotSource) bool {
 	case model == nil || model.hasDictionary || model.kind == kindText || model.valueCount < minModelValueCount:
 		return false
 	case model.kind == kindDecimal:
-		return len(model.prefix)+model.maxLength < keyBytes && e.appendMergedDecimals(sources, model)
+		return len(model.prefix)+model.maxLength < ShortKeyBytes && e.appendMergedDecimals(sources, model)
 	default:
 		return e.appendMergedHex(sources, model)
 	}
@@ -109,7 +109,7 @@ func (e *Encoder) appendMergedDecimals(sources []slotSource, model *slot) bool {
 		lengths.addRange(minValue, maxValue, source.stored.minLength)
 	}
 	// Longer words are tokens, whose keys need their text.
-	if lengths.maxPaddedLength > lengths.minLength || len(model.prefix)+lengths.maxLength >= keyBytes {
+	if lengths.maxPaddedLength > lengths.minLength || len(model.prefix)+lengths.maxLength >= ShortKeyBytes {
 		return false
 	}
 	e.textBytes += len(integers) * (len(model.prefix) + lengths.maxLength)
@@ -133,7 +133,7 @@ func countBelow(values []int64, limit int64) (count int) {
 
 func (e *Encoder) appendMergedHex(sources []slotSource, model *slot) bool {
 	m, prefix, length := &e.merger, model.prefix, model.maxLength
-	isPrefixInToken := len(prefix) > 0 && prefix[len(prefix)-1] != '_' && len(prefix)+length >= keyBytes
+	isPrefixInToken := len(prefix) > 0 && prefix[len(prefix)-1] != '_' && len(prefix)+length >= ShortKeyBytes
 	if length == 0 || length%2 != 0 || isPrefixInToken {
 		return false
 	}
@@ -163,7 +163,7 @@ func (e *Encoder) appendMergedHex(sources []slotSource, model *slot) bool {
 		copyWords(mergedData, storedData, source.group, wordBytes)
 	}
 	e.Tokens.addText(prefix)
-	for position := 0; length >= keyBytes && position < len(m.sorted); position++ {
+	for position := 0; length >= ShortKeyBytes && position < len(m.sorted); position++ {
 		m.digits = appendHexDigits(m.digits[:0], mergedData, position*length, length, model.kind == kindUpperHex)
 		e.Tokens.addToken(m.digits)
 	}

@@ -3,33 +3,58 @@ package logbody
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
 )
 
-// keyBytes is the length of the shortest indexed token, and of the prefix that identifies a token. A token is a
-// maximal run of ASCII letters and digits. Shorter tokens are too frequent to exclude a block.
-const keyBytes = 10
+// A token is a maximal run of ASCII letters and digits. Its keys are prefixes, because a substring can end inside it.
+const (
+	// ShortKeyBytes is the length of the shortest indexed token. Shorter ones are too frequent to exclude a block.
+	ShortKeyBytes = 8
+	longKeyBytes  = 10
+)
+
+// HasShortKey reports whether the first ShortKeyBytes of token are a key. They are not if they lack a digit, as words
+// do, or are hexadecimal with a letter, which would give each UUID and hash a second key.
+func HasShortKey(token []byte) bool {
+	prefix := binary.LittleEndian.Uint64(token)
+	const letterBits = 0x40 * ones
+	return prefix&letterBits == 0 ||
+		prefix&letterBits != letterBits && getWordClasses(token[:ShortKeyBytes])&(classLowerHex|classUpperHex) == 0
+}
 
 // Tokens collects the filter keys of text. Keys are not hashed, and can repeat.
 type Tokens struct {
 	Keys      []uint64
 	MaxLength int // Of an indexed token.
+
+	lastShortKey uint64
 }
 
-func getKey(token []byte) uint64 {
+func getShortKey(token []byte) uint64 { return binary.LittleEndian.Uint64(token) }
+
+func getLongKey(token []byte) uint64 {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	return binary.LittleEndian.Uint64(token) + uint64(binary.LittleEndian.Uint16(token[8:]))*oddMultiplier
+	return getShortKey(token) + uint64(binary.LittleEndian.Uint16(token[ShortKeyBytes:]))*oddMultiplier
 }
 
 func (t *Tokens) addToken(token []byte) {
-	if len(token) >= keyBytes {
-		t.Keys, t.MaxLength = append(t.Keys, getKey(token)), max(t.MaxLength, len(token))
+	if len(token) < ShortKeyBytes {
+		return
+	}
+	if t.MaxLength = max(t.MaxLength, len(token)); len(token) >= longKeyBytes {
+		t.Keys = append(t.Keys, getLongKey(token))
+	}
+	// Consecutive timestamps and sequence numbers share their prefix.
+	if key := getShortKey(token); key != t.lastShortKey && HasShortKey(token) {
+		t.Keys, t.lastShortKey = append(t.Keys, key), key
 	}
 }
 
 func (t *Tokens) addText(text []byte) {
-	for start := 0; len(text)-start >= keyBytes; {
+	for start := 0; len(text)-start >= ShortKeyBytes; {
 		end := skipClass(text, start, classAlphanumeric)
 		t.addToken(text[start:end])
 		start = end + 1
@@ -53,25 +78,30 @@ func (t *Tokens) addWords(words *block.Dictionary) {
 	}
 }
 
-// SearchKeys are the filter keys that every body containing a substring has.
-type SearchKeys struct {
-	// Delimited has the keys of the tokens that follow a delimiter inside the substring.
-	Delimited []uint64
-	// Leading is the key of the token at the start of the substring, and LeadingLength is its length, or 0. A body can
-	// have it as the end of a longer token, so it applies only where no token is longer.
-	Leading       uint64
-	LeadingLength int
+// SearchKey is a filter key of every body that contains a substring, and has no token above MaxTokenLength.
+type SearchKey struct {
+	Key            uint64
+	IsShort        bool
+	MaxTokenLength int
 }
 
-// GetSearchKeys returns the filter keys of substring.
-func GetSearchKeys(substring []byte) SearchKeys {
-	leadingLength := skipClass(substring, 0, classAlphanumeric)
-	var tokens Tokens
-	tokens.addText(substring[leadingLength:])
-	keys := SearchKeys{Delimited: tokens.Keys}
-	if leadingLength >= keyBytes {
-		keys.Leading, keys.LeadingLength = getKey(substring), leadingLength
+// ListSearchKeys returns the filter keys of substring, from the last token, because an identifier usually follows its
+// field name. A body can have the token at the start of substring as the end of a longer one.
+func ListSearchKeys(substring []byte) (keys []SearchKey) {
+	for start := 0; len(substring)-start >= ShortKeyBytes; {
+		end := skipClass(substring, start, classAlphanumeric)
+		token, maxTokenLength := substring[start:end], math.MaxInt
+		if start == 0 {
+			maxTokenLength = len(token)
+		}
+		if len(token) >= longKeyBytes {
+			keys = append(keys, SearchKey{getLongKey(token), false, maxTokenLength})
+		} else if len(token) >= ShortKeyBytes && HasShortKey(token) {
+			keys = append(keys, SearchKey{getShortKey(token), true, maxTokenLength})
+		}
+		start = end + 1
 	}
+	slices.Reverse(keys)
 	return keys
 }
 

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -252,6 +253,24 @@ func (p *Predicate) AppendColumns(columns []string) []string { return p.field.ap
 func (p *Predicate) GetAcceptedStrings() (acceptedTexts [][]byte, ok bool) {
 	isEquality := (p.Op == OpEqual || p.Op == OpIn) && !p.matchesNull
 	return p.texts, isEquality && (p.Field != FieldTraceID || p.field == rawTraceIDField)
+}
+
+// ListAttributeTexts returns the text forms of the literals of an equality on an attribute, with each number as an
+// integer. It returns nil for any other predicate, and if a literal is null, a boolean or no integer.
+func (p *Predicate) ListAttributeTexts() [][]byte {
+	texts, isEquality := p.GetAcceptedStrings()
+	if !isEquality || len(p.booleans) > 0 ||
+		!strings.HasPrefix(p.Field, block.AttributePrefix) && !strings.HasPrefix(p.Field, resourcePrefix) {
+		return nil
+	}
+	texts = slices.Clone(texts)
+	for _, literal := range p.numbers {
+		if literal = literal.normalize(); literal.isFloat {
+			return nil
+		}
+		texts = append(texts, strconv.AppendInt(nil, literal.bits, 10))
+	}
+	return texts
 }
 
 // GetRequiredStrings returns strings that every matching String value contains. If there is one, null does not match.

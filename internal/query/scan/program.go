@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/catalog"
 	"github.com/epochstore/epochstore/internal/model"
+	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/part/logbody"
 	"github.com/epochstore/epochstore/internal/query/kernel"
 	"github.com/epochstore/epochstore/internal/wire"
@@ -48,6 +49,7 @@ type Program struct {
 	traceIDPredicates []*kernel.Predicate // Lists and samples, which a part evaluates on its encoded IDs.
 	columnPredicates  []*kernel.Predicate
 	bodyPredicates    []*kernel.Predicate // Evaluated last, because a part has to rebuild each body.
+	valueSearches     []model.ValueSearch // Implied by columnPredicates and selector.
 	selector          Selector
 	bodyView          *logbody.View
 	Aggregation       *kernel.Aggregation
@@ -83,6 +85,7 @@ func (e *Executor) Compile(source Shape) (*Program, error) {
 			return nil, err
 		}
 	}
+	p.valueSearches = append(p.valueSearches, p.selector.Values...)
 	if source.Subset != nil && p.selector.Runs != nil {
 		p.selector.Runs = source.Subset.restrictRuns(p.selector.Runs)
 	}
@@ -149,12 +152,17 @@ func (p *Program) addPredicate(predicate *kernel.Predicate) {
 		p.bodyPredicates = append(p.bodyPredicates, predicate)
 	default:
 		p.columnPredicates, p.filterColumns = append(p.columnPredicates, predicate), append(p.filterColumns, columns...)
+		if search, ok := part.NewValueSearch(predicate.ListAttributeTexts(), false); ok && p.Signal != model.Metrics {
+			p.valueSearches = append(p.valueSearches, search)
+		}
 	}
 }
 
 // BuildSelector returns the parts and log ranges to plan for the rows of p in times.
 func (p *Program) BuildSelector(tenant string, times model.TimeRange) catalog.Selector {
-	selector := catalog.Selector{Tenant: tenant, Signals: []model.Signal{p.Signal}, Times: times, Services: p.Services}
+	selector := catalog.Selector{
+		Tenant: tenant, Signals: []model.Signal{p.Signal}, Times: times, Services: p.Services, Values: p.valueSearches,
+	}
 	for _, predicate := range p.traceIDPredicates {
 		if traceIDs, isList := predicate.GetAcceptedStrings(); isList {
 			selector.TraceIDs = traceIDs

@@ -6,11 +6,14 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/part"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/query/kernel"
+	"github.com/epochstore/epochstore/internal/wire"
 )
 
 // listPartChunks prunes the blocks of a part by its index and filters.
@@ -43,7 +46,39 @@ func (w *worker) listPartChunks(
 	if len(u.Blocks) > 0 {
 		return chunks, nil
 	}
-	return applyPartFilters(ctx, source.reader, p, chunks)
+	chunks, err := applyPartFilters(ctx, source.reader, p, chunks)
+	if err != nil {
+		return nil, err
+	}
+	return w.applyValueFilters(ctx, source, p, chunks)
+}
+
+// applyValueFilters removes the chunks that lack a value of p.valueSearches. A value can be frequent, so it reads
+// a filter on disk only if that costs a fraction of reading the chunks, and caches the result.
+func (w *worker) applyValueFilters(ctx context.Context, source *openedPart, p *Program, chunks []chunk) ([]chunk, error) {
+	const probeBytesPerRow = 8
+	for _, search := range p.valueSearches {
+		rowCount := 0
+		for index := range chunks {
+			if chunks[index].getInfo().HasIDKeys {
+				rowCount += chunks[index].countRows()
+			}
+		}
+		probeBytes := int64(len(search.Keys)) * source.reader.GetValueProbeBytes()
+		if rowCount == 0 || !source.isCold && probeBytes > probeBytesPerRow*int64(rowCount) {
+			continue
+		}
+		key := cacheKey{kind: entryValueBlocks, part: source.id, computation: xxh3.Hash128(wire.Marshal(search))}
+		mayContain, err := getOrCompute(ctx, w, key, func(ctx context.Context) ([]bool, int64, error) {
+			mayContain, err := source.reader.MayContainValue(ctx, search)
+			return mayContain, int64(len(mayContain)), err
+		})
+		if err != nil {
+			return nil, err
+		}
+		chunks = slices.DeleteFunc(chunks, func(c chunk) bool { return c.getInfo().HasIDKeys && !mayContain[c.blockIndex] })
+	}
+	return chunks, nil
 }
 
 // findBlocks returns the range of the blocks of a part that have the tenant, the signal and, unless services is empty,
