@@ -24,7 +24,7 @@ func newSettledFleet(t *testing.T, isFailing func(request *testRequest, sinceOns
 	fleet.generateRows()
 	fleet.addQuietServices()
 	f := newAnalyzedFleet(t, &fleet)
-	for sinceOnset := 50 * time.Second; sinceOnset <= 70*time.Second; sinceOnset += tickInterval {
+	for sinceOnset := 60 * time.Second; sinceOnset <= 90*time.Second; sinceOnset += tickInterval {
 		if f.runTick(sinceOnset); f.record.IsContinuation {
 			t.Fatalf("the tick after since_onset=%s is a continuation, although the cause has not settled", sinceOnset)
 		}
@@ -78,7 +78,7 @@ func TestAContinuationReadsNoRowsAndAnswersLaterWindows(t *testing.T) {
 	f := newSettledFleet(t, isTaxFailing)
 	f.engine.ClearCaches()
 	searchedNanos, samples := f.record.SearchedNanos, f.engine.samples.GetStatistics()
-	if f.runTick(80 * time.Second); f.record.IsReviewDue() {
+	if f.runTick(100 * time.Second); f.record.IsReviewDue() {
 		t.Error("a review is due 10 s after the search")
 	}
 	f.runTick(4 * time.Minute)
@@ -139,7 +139,7 @@ func TestAnUnsettledCauseIsContinuedOnlyAfterASlowSearch(t *testing.T) {
 	f.record = nil
 	f.runTick(40 * time.Second)
 	f.record.IsSearchSlow = true
-	if f.runTick(60 * time.Second); !f.record.IsContinuation || !f.record.IsReviewDue() {
+	if f.runTick(80 * time.Second); !f.record.IsContinuation || !f.record.IsReviewDue() {
 		t.Errorf("record=%+v, expected a continuation whose review is due", f.record.Content)
 	}
 }
@@ -149,7 +149,7 @@ func TestAContinuationHasOnlyItsOwnDeliveryGaps(t *testing.T) {
 	f := newSettledFleet(t, isTaxFailing)
 	f.record.Notes = append(f.record.Notes, "A note of the search.")
 	f.record.SetDeliveryGaps([]string{refusalNote}, []string{"An omission."}, []string{"A delay."})
-	f.runTick(80 * time.Second)
+	f.runTick(100 * time.Second)
 	gaps := strings.Join(slices.Concat(f.record.Notes, f.record.Omissions, f.record.SharedNotes), " ")
 	if !f.record.IsContinuation || gaps != "A note of the search." {
 		t.Errorf("is_continuation=%t, gaps=%q, expected only the note of the search", f.record.IsContinuation, gaps)

@@ -62,7 +62,11 @@ func (r reader) analyzeFleet(ctx context.Context, previous *analysis.Record, may
 	var change newestChange
 	isSpeculative := !isRepeated && (previous == nil || previous.Current.End < defaultEnd)
 	err = admission.CallAll(ctx, func(ctx context.Context) (err error) {
-		if change, err = r.findNewestChangeOfFleet(ctx, previous); err == nil && change.times.End > end {
+		change, err = r.findNewestChangeOfFleet(ctx, previous)
+		isNew := func(service string) bool { return previous == nil || !previous.HasEstablishedFault(service) }
+		if !slices.ContainsFunc(change.services, isNew) { // Further series of a known fault keep crossing the threshold.
+			change = newestChange{}
+		} else if err == nil && change.times.End > end {
 			return errLaterEnd
 		}
 		return err

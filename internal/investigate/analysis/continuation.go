@@ -36,30 +36,44 @@ func (c *Content) ListOngoingEpisodes() []*Episode {
 
 // DateSearch sets the SearchedNanos and the AgreedNanos of c, the result of a search that follows previous or nil.
 func (c *Content) DateSearch(previous *Record) {
+	earlierByCause := map[string]*Episode{}
+	if previous != nil {
+		for _, earlier := range previous.ListOngoingEpisodes() {
+			earlierByCause[earlier.describeCause()] = earlier
+		}
+	}
+	episodes, agreedCount := c.ListOngoingEpisodes(), 0
+	for _, episode := range episodes {
+		episode.AgreedNanos = c.Current.End
+		if earlier := earlierByCause[episode.describeCause()]; earlier != nil {
+			episode.AgreedNanos, agreedCount = min(earlier.AgreedNanos, c.Current.End), agreedCount+1
+		}
+	}
 	c.SearchedNanos, c.AgreedNanos = c.Current.End, c.Current.End
-	if previous != nil && slices.Equal(c.describeCauses(), previous.describeCauses()) {
+	if previous != nil && agreedCount == max(len(episodes), len(earlierByCause)) {
 		c.AgreedNanos = min(previous.AgreedNanos, c.AgreedNanos)
 	}
 }
 
-func (c *Content) describeCauses() (causes []string) {
-	for _, episode := range c.ListOngoingEpisodes() {
-		diagnosis := episode.Diagnosis
-		causes = append(causes, fmt.Sprintf("%s %q %s %v", episode.ID, diagnosis.Service, diagnosis.Kind,
-			diagnosis.ListAttributes()))
-	}
-	return slices.Sorted(slices.Values(causes))
+func (e *Episode) describeCause() string {
+	return fmt.Sprintf("%s %q %s %v", e.ID, e.Diagnosis.Service, e.Diagnosis.Kind, e.Diagnosis.ListAttributes())
 }
 
+// isWeak reports whether the evidence of e varies around the threshold of detection, so that searches disagree on it.
+func (e *Episode) isWeak() bool { return e.Diagnosis.GetSymptom().Evidence < detect.ClearEvidence }
+
 // CanContinue reports whether a tick whose window ends at endNanos may continue c. Unsettled causes are searched in each
-// tick, unless that is so slow that the record would expire.
+// tick, unless that is so slow that the record would expire. A weak one beside settled ones only hastens their review.
 func (c *Content) CanContinue(endNanos int64) bool {
-	episodes := c.ListOngoingEpisodes()
-	isSettled := c.SearchedNanos-c.AgreedNanos >= minSettledNanos &&
-		!slices.ContainsFunc(episodes, func(episode *Episode) bool {
-			return episode.MissedCount > 0 || episode.Times.Start > c.SearchedNanos-minSettledAgeNanos
-		})
-	return len(episodes) > 0 && (isSettled || c.IsSearchSlow) && endNanos-c.SearchedNanos <= maxContinuationNanos
+	var hasSettled, hasUnsettled bool
+	for _, episode := range c.ListOngoingEpisodes() {
+		isAgreed := episode.MissedCount == 0 && c.SearchedNanos-episode.AgreedNanos >= minSettledNanos
+		isOld := c.SearchedNanos-episode.Times.Start >= minSettledAgeNanos
+		isSettled := isAgreed && isOld || c.IsSearchSlow
+		hasSettled = hasSettled || isSettled
+		hasUnsettled = hasUnsettled || episode.MissedCount >= maxMissedCount || !isSettled && (!isOld || !episode.isWeak())
+	}
+	return hasSettled && !hasUnsettled && endNanos-c.SearchedNanos <= maxContinuationNanos
 }
 
 // IsReviewDue reports whether c is a continuation whose search should be repeated.
@@ -95,11 +109,20 @@ func (r *Record) CanBeNew(timeline *changepoint.Timeline, symptom *detect.Sympto
 	return !isKnown && !r.isInherited(symptom)
 }
 
+// HasEstablishedFault reports whether service is the cause or a member of an ongoing episode that is no longer young.
+func (r *Record) HasEstablishedFault(service string) bool {
+	return slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
+		return episode.affects(service) && episode.Times.End-episode.Times.Start >= int64(minEstablishedAge)
+	})
+}
+
+func (e *Episode) affects(service string) bool {
+	return !e.HasEnded && (e.Diagnosis.Service == service || e.HasMember(service))
+}
+
 // isDegraded reports whether service is the cause or a member of an ongoing episode.
 func (r *Record) isDegraded(service string) bool {
-	return slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
-		return !episode.HasEnded && (episode.Diagnosis.Service == service || episode.HasMember(service))
-	})
+	return slices.ContainsFunc(r.Episodes, func(episode *Episode) bool { return episode.affects(service) })
 }
 
 // isInherited reports whether the calls to degraded services account for symptom.
@@ -130,8 +153,8 @@ func (e *Episode) CheckFault(findings *detect.Findings, deliveredNanos int64) (i
 	switch {
 	case findings.RetiredFailures.End > e.Times.Start, len(symptoms) > 0 && !slices.ContainsFunc(symptoms, isOngoing):
 		return false, true
-	case len(symptoms) == 0: // A weak fault varies around the threshold of detection.
-		return fault.Evidence < detect.ClearEvidence, false
+	case len(symptoms) == 0:
+		return e.isWeak(), false
 	}
 	return slices.ContainsFunc(symptoms, func(symptom detect.Symptom) bool {
 		return symptom.IsOngoing &&
@@ -178,6 +201,9 @@ func (c *Content) Continue(current model.TimeRange, signs map[string][]Sign) *Co
 		if !episode.HasEnded {
 			continued := *episode
 			continued.Times.End, continued.Findings = current.End, extendFindings(episode.Findings)
+			if episode.MissedCount > 0 {
+				continued.MissedCount++
+			}
 			next.Episodes[index] = &continued
 		}
 	}

@@ -38,6 +38,8 @@ type Episode struct {
 	Levels *Levels
 	// FoundCount is the number of ticks that have found the episode, and MissedCount that of the ticks since the last.
 	FoundCount, MissedCount int
+	// AgreedNanos is the end of the window of the first of the consecutive searches that have found the same cause.
+	AgreedNanos int64
 }
 
 // Levels is the two values of a figure.
