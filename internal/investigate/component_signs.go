@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
+	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/component"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
@@ -48,6 +49,10 @@ func newSignWindows(r reader, scope *localize.Scope, symptom *detect.Symptom) *s
 	onset := model.FloorTime(s.onset.Start, summary.BucketNanos)
 	start := model.FloorTime(max(scope.Services[symptom.Service].Extent.Start, onset-historyNanos), minute)
 	lead := model.FloorTime(min(leadNanos, (onset-start)/3), summary.BucketNanos)
+	// The records of an earlier wide fault are no signs of this one.
+	if earlier := scope.Timeline.SkipMaskedCells(changepoint.Interval{End: symptom.Cells.First}); earlier.First > 0 {
+		lead = min(lead, max(onset-scope.Timeline.Cells[earlier.First].Start, summary.BucketNanos))
+	}
 	end := localize.RoundEnd(model.TimeRange{
 		Start: onset, End: min(onset+durationNanos, scope.Timeline.GetTimes(scope.Timeline.GetCurrent()).End),
 	}).End

@@ -95,7 +95,9 @@ func (a *onsetStage) layOutLookback(cells precision) cellLayout {
 		current = model.TimeRange{Start: model.FloorTime(current.Start, stepNanos), End: roundPastEnd(current.End, a.snapshot.Epoch.SealedAt)}
 		cells.cellsPerWindow += (stepNanos + minute) / summary.BucketNanos
 	}
-	return cells.layOutCells(windowPair{current: current, retainedFrom: a.windows.retainedFrom})
+	return cells.layOutCells(windowPair{
+		current: current, retainedFrom: a.windows.retainedFrom, explainedTimes: a.windows.explainedTimes,
+	})
 }
 
 // removeUndatedSymptoms removes the losses of throughput that can be the time of day, or the share of stalled instances.

@@ -488,7 +488,7 @@ func TestAKnownEpisodeNeedsLessEvidenceThanTheFleetsThreshold(t *testing.T) {
 		Fleet:   previous.Fleet,
 	}
 	content.Callees = previous.Callees
-	retests, err := r.retestEpisodes(t.Context(), content.ListMissingEpisodes(previous), end)
+	retests, err := r.retestEpisodes(t.Context(), nil, content.ListMissingEpisodes(previous), end)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -175,6 +176,7 @@ func (a *screenStage) screenHealth(ctx context.Context) error {
 	if err := a.describeTenant(ctx); err != nil {
 		return err
 	}
+	a.maskEndedFaults()
 	a.layout, a.isFleetWide, a.isLarge, a.absentCallees = weekPrecision.layOutCells(a.windows), false, false, nil
 	if a.request.Service == "" {
 		a.layout = healthPrecision.layOutCells(a.windows.extendToMinute())
@@ -198,6 +200,25 @@ func (a *screenStage) screenHealth(ctx context.Context) error {
 		return a.widenScope(ctx)
 	default:
 		return a.discoverCalls(ctx)
+	}
+}
+
+// maskEndedFaults leaves out the wide episodes that are over, unless the request is about their time or has a baseline.
+func (a *screenStage) maskEndedFaults() {
+	current := a.windows.current
+	endNanos := current.End
+	if !a.windows.baseline.IsEmpty() {
+		return
+	} else if !a.request.Current.IsZero() {
+		endNanos = current.Start
+	}
+	a.windows.explainedTimes = cmp.Or(a.record, a.followUp.previous).ListExplainedTimes(endNanos)
+	for _, times := range a.windows.explainedTimes {
+		if times.End > current.Start+summary.BucketNanos {
+			a.notes = appendDistinct(a.notes, []string{fmt.Sprintf(
+				"A fault of many services lasted from about %s to %s. Only a request about that time examines it.",
+				report.FormatClock(times.Start+summary.BucketNanos), report.FormatClock(times.End-summary.BucketNanos))})
+		}
 	}
 }
 

@@ -99,7 +99,9 @@ func (r reader) analyzeWindow(
 	}
 	content := found.continuation
 	if content == nil {
-		if content, err = r.trackEpisodes(ctx, &found, previous); err != nil {
+		if recovered := previous.EndRecoveredEpisodes(found.stage.scope, found.analysis.Ended); recovered != nil {
+			return r.analyzeWindow(ctx, recovered, end, false)
+		} else if content, err = r.trackEpisodes(ctx, &found, previous); err != nil {
 			return nil, err
 		}
 	}
@@ -115,7 +117,7 @@ func (r reader) trackEpisodes(ctx context.Context, found *search, previous *anal
 		return nil, err
 	}
 	content := found.buildContent()
-	retests, err := r.retestEpisodes(ctx, content.ListMissingEpisodes(previous), content.Current.End)
+	retests, err := r.retestEpisodes(ctx, previous, content.ListMissingEpisodes(previous), content.Current.End)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +163,7 @@ func (s *search) buildContent() *analysis.Content {
 // retestEpisodes searches the service that shows each of the first few of missing. The evidence of a small fault varies
 // around the threshold of the fleet, which pays for a search of all services and so does not apply to a known one.
 func (r reader) retestEpisodes(
-	ctx context.Context, missing []*analysis.Episode, endNanos int64,
+	ctx context.Context, previous *analysis.Record, missing []*analysis.Episode, endNanos int64,
 ) ([]*analysis.Content, error) {
 	const maxRetestCount = 8
 	defer endStep(ctx, "retest")
@@ -169,7 +171,7 @@ func (r reader) retestEpisodes(
 	err := admission.ForEach(ctx, len(retests), len(retests), func(ctx context.Context, index int) error {
 		ctx, _ = WithStepTimer(ctx) // The retests are concurrent.
 		request := Request{Service: missing[index].Diagnosis.GetSymptom().Service}
-		found, err := r.searchCauses(ctx, request, followUp{tickNanos: endNanos})
+		found, err := r.searchCauses(ctx, request, followUp{tickNanos: endNanos, previous: previous})
 		if err == nil && found.stage != nil {
 			retests[index] = found.buildContent()
 		}

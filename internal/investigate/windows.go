@@ -37,6 +37,8 @@ type windowPair struct {
 	retainedFrom int64
 	// hiddenSignals have expired in baseline, and are left out of both windows.
 	hiddenSignals signalSet
+	// explainedTimes are those of wide faults that have ended. They apply only without a baseline.
+	explainedTimes []model.TimeRange
 }
 
 // getDefaultEnd returns the end of the current window of a request that names none.
@@ -92,6 +94,8 @@ type cellLayout struct {
 	IsOpen       bool          `cbor:"3,keyasint"`
 	// HiddenSignals are not read, and have no record in any cell.
 	HiddenSignals signalSet `cbor:"4,keyasint,omitzero"`
+	// MaskedTimes ascend. See changepoint.Timeline.MaskedCells.
+	MaskedTimes []model.TimeRange `cbor:"5,keyasint,omitempty"`
 }
 
 func (l cellLayout) buildTimeline() *changepoint.Timeline {
@@ -100,6 +104,9 @@ func (l cellLayout) buildTimeline() *changepoint.Timeline {
 	}
 	for cell := range timeline.Cells {
 		timeline.Cells[cell] = l.Grids.GetCellTimes(cell)
+	}
+	for _, times := range l.MaskedTimes {
+		timeline.MaskTimes(times)
 	}
 	return timeline
 }
@@ -189,6 +196,7 @@ func (p precision) layOutCells(windows windowPair) cellLayout {
 	layout := cellLayout{IsOpen: windows.baseline.IsEmpty(), HiddenSignals: windows.hiddenSignals}
 	if layout.IsOpen {
 		layout.Grids = removeExpiredCells(p.layOutLookback(current), windows.retainedFrom)
+		layout.MaskedTimes = windows.explainedTimes
 	} else {
 		baseline := model.TimeRange{
 			Start: round(windows.baseline.Start), End: model.FloorTime(windows.baseline.End, summary.BucketNanos),

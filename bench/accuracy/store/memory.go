@@ -112,11 +112,15 @@ func (m *Memory) RunAnalyzer(ctx context.Context, window client.Window) error {
 	if !window.IsZero() {
 		earlierTickCount = min(max(lastSeal.Sub(window.Start)/tickSpacing, 0), maxEarlierTickCount)
 	}
-	var record *analysis.Record
+	seals := slices.Clone(m.input.TickTimes)
 	for ; earlierTickCount >= 0; earlierTickCount-- {
+		seals = append(seals, lastSeal.Add(-earlierTickCount*tickSpacing))
+	}
+	var record *analysis.Record
+	for _, seal := range seals {
 		snapshot := m.Snapshot
 		snapshot.Epoch = new(*snapshot.Epoch)
-		snapshot.Epoch.SealedAt = lastSeal.Add(-earlierTickCount * tickSpacing).UnixNano()
+		snapshot.Epoch.SealedAt = seal.UnixNano()
 		var err error
 		if record, err = m.runTick(ctx, snapshot, record); err != nil {
 			return err

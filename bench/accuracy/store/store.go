@@ -34,6 +34,8 @@ type Input struct {
 	// BatchInterval, if positive, is the time for which senders hold their records. The ticks of the standing analysis
 	// then see only the batches that have arrived, and follow the schedule of a cluster.
 	BatchInterval time.Duration
+	// TickTimes ascend. They are the seals of further ticks of the standing analysis, before the usual ones.
+	TickTimes []time.Time
 	// OmitsAnalysis leaves a Memory without a standing analysis, as a cluster does a tenant with few services.
 	OmitsAnalysis bool
 }

@@ -20,6 +20,9 @@ import (
 // scenarioSimultaneous is several independent faults with one onset, the opposite of a wide fault.
 const scenarioSimultaneous loadgen.Scenario = "simultaneous"
 
+// scenarioSequence is a wide fault after two others, which the standing analysis has seen end.
+const scenarioSequence loadgen.Scenario = "sequence"
+
 const (
 	outageHistory = 3 * time.Minute
 	// analysisDelay is the time before the request that a record which is one tick old can lack.
@@ -37,12 +40,16 @@ type outage struct {
 	services   []loadgen.ServiceInfo
 	incidents  []*loadgen.Incident
 	onset, now time.Time
+	// earlierIncidents have ended, and start is before the first of them. tickTimes are the ticks that observe them.
+	earlierIncidents []*loadgen.Incident
+	start            time.Time
+	tickTimes        []time.Time
 }
 
 // listOutages has a case for each wide scenario and seed, with many requests about the same records. A zero age
 // is drawn.
 func (o Options) listOutages(age time.Duration) (cases []Case) {
-	for _, scenario := range append(slices.Clone(loadgen.WideScenarios), scenarioSimultaneous) {
+	for _, scenario := range append(slices.Clone(loadgen.WideScenarios), scenarioSimultaneous, scenarioSequence) {
 		for seed := o.FirstSeed; seed < o.FirstSeed+o.SeedCount; seed++ {
 			load := func() (*store.Input, []Question, error) {
 				random := simulation.NewRandom(seed, xxh3.HashString(string(scenario)))
@@ -57,8 +64,10 @@ func (o Options) listOutages(age time.Duration) (cases []Case) {
 func (o *outage) generateCase(
 	scenario loadgen.Scenario, age time.Duration, addedServiceCount int,
 ) (_ *store.Input, _ []Question, err error) {
-	const spansPerSecond = 3000
-	serviceCount := int(o.DrawLogUniform(60, 700)) + addedServiceCount
+	spansPerSecond, serviceCount := 3000.0, int(o.DrawLogUniform(60, 700))+addedServiceCount
+	if scenario == scenarioSequence { // It lasts three times as long.
+		spansPerSecond, serviceCount = spansPerSecond/2, 50+serviceCount/3
+	}
 	if o.fleet, err = loadgen.NewFleet(loadgen.Config{
 		Seed: o.Uint64(), ServiceCount: serviceCount, HostCount: simulation.DrawElement(o.Random, 3, 6) * serviceCount,
 		SeriesPerHost: 1, HasDeepGraph: scenario != scenarioSimultaneous || o.DrawBool(0.5),
@@ -68,12 +77,14 @@ func (o *outage) generateCase(
 	}
 	o.services = o.fleet.ListServices()
 	o.onset = o.now.Add(-cmp.Or(age, time.Duration(o.DrawUniform(50, 150))*time.Second)).Truncate(time.Second)
+	o.start = o.onset.Add(-outageHistory)
 	if err := o.planIncidents(scenario); err != nil {
 		return nil, nil, err
 	}
-	input := &store.Input{Now: o.now, Watermarks: map[store.Stream]time.Time{}}
-	times := model.TimeRange{Start: o.onset.Add(-outageHistory).UnixNano(), End: o.now.UnixNano()}
-	err = generateBatches(o.fleet, times, o.incidents, input, func(*loadgen.Batch) bool { return true })
+	input := &store.Input{Now: o.now, Watermarks: map[store.Stream]time.Time{}, TickTimes: o.tickTimes}
+	times := model.TimeRange{Start: o.start.UnixNano(), End: o.now.UnixNano()}
+	err = generateBatches(o.fleet, times, slices.Concat(o.earlierIncidents, o.incidents), input,
+		func(*loadgen.Batch) bool { return true })
 	return input, o.drawQuestions(), err
 }
 
@@ -89,6 +100,13 @@ func (o *outage) planIncidents(scenario loadgen.Scenario) error {
 		}
 		return nil
 	}
+	if scenario == scenarioSequence {
+		order := o.Perm(len(loadgen.WideScenarios))
+		if err := o.planEarlierIncidents(loadgen.WideScenarios[order[1]], loadgen.WideScenarios[order[2]]); err != nil {
+			return err
+		}
+		scenario = loadgen.WideScenarios[order[0]]
+	}
 	incident, err := o.fleet.PlanIncident(loadgen.IncidentOptions{
 		Scenario: scenario, Seed: o.Uint64(), Onset: model.Time(o.onset.UnixNano()),
 	})
@@ -97,6 +115,26 @@ func (o *outage) planIncidents(scenario loadgen.Scenario) error {
 		return o.planLocalIncident(onset, loadgen.ScenarioCanaryRelease)
 	}
 	return err
+}
+
+// planEarlierIncidents plans scenarios one after another before o.onset, with ticks during each and after its end.
+func (o *outage) planEarlierIncidents(scenarios ...loadgen.Scenario) error {
+	const duration, pause = 90 * time.Second, 130 * time.Second
+	onset := o.onset.Add(-time.Duration(len(scenarios)) * (duration + pause))
+	o.start = onset.Add(-outageHistory)
+	for _, scenario := range scenarios {
+		incident, err := o.fleet.PlanIncident(loadgen.IncidentOptions{
+			Scenario: scenario, Seed: o.Uint64(), Onset: model.Time(onset.UnixNano()), Duration: duration,
+		})
+		if err != nil {
+			return err
+		}
+		o.earlierIncidents, onset = append(o.earlierIncidents, incident), onset.Add(duration+pause)
+		for _, sinceEnd := range [...]time.Duration{0, 50 * time.Second, 70 * time.Second, 110 * time.Second} {
+			o.tickTimes = append(o.tickTimes, onset.Add(sinceEnd-pause))
+		}
+	}
+	return nil
 }
 
 // planLocalIncident adds a fault of a busy service that neither calls the service of another one nor is called by it.
@@ -162,7 +200,7 @@ func (o *outage) drawQuestions() (questions []Question) {
 		switch {
 		case index%2 == 1:
 			request.Current = client.Window{Start: o.onset.Add(-time.Duration(o.IntN(30)) * time.Second), End: end}
-			request.Baseline = client.Window{Start: o.onset.Add(-outageHistory), End: o.onset.Add(-time.Minute)}
+			request.Baseline = client.Window{Start: o.start, End: o.start.Add(outageHistory - time.Minute)}
 		case index%4 == 2 && o.countFailures(o.incidents[0], name) >= plainFailureCount:
 			request.Symptom = client.NamedSymptom{
 				Signal: client.Traces, Filter: []client.Filter{{Field: "status", Op: "=", Value: "error"}},

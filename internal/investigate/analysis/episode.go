@@ -3,6 +3,7 @@ package analysis
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,7 +48,8 @@ type Levels struct{ Baseline, Current float64 }
 
 // HasMember reports whether a symptom of service belongs to e.
 func (e *Episode) HasMember(service string) bool {
-	return e.Diagnosis.Victims[service] != nil ||
+	_, isVictim := e.Diagnosis.Victims[service]
+	return isVictim ||
 		slices.ContainsFunc(e.Diagnosis.Links, func(link localize.Link) bool { return link.Service == service })
 }
 
@@ -173,7 +175,10 @@ func trimFindings(episode *Episode) *Episode {
 		return !isNamed[service.Service]
 	})
 	trimmed.Findings, trimmed.Diagnosis = &findings, new(*episode.Diagnosis)
-	trimmed.Diagnosis.Victims = nil // They would need the findings of most of the fleet.
+	trimmed.Diagnosis.Victims = maps.Clone(episode.Diagnosis.Victims)
+	for service := range trimmed.Diagnosis.Victims {
+		trimmed.Diagnosis.Victims[service] = nil // The symptoms would need the findings of most of the fleet.
+	}
 	return &trimmed
 }
 

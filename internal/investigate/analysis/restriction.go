@@ -34,6 +34,8 @@ func (e *Episode) Restrict(scope *localize.Scope) *Restriction {
 	diagnosis.LinkVictims(scope, e.Diagnosis.FindDatingSymptom())
 	candidate, diagnosis.Candidate = *diagnosis.Candidate, &candidate
 	switch fault := e.Diagnosis.GetSymptom(); {
+	case len(candidate.Links) == 0 && diagnosis.HasVictimIn(scope):
+		candidate.Links = []localize.Link{{Symptom: fault, Share: 1}}
 	case len(candidate.Links) == 0:
 		calls := e.inferCallSymptom(scope)
 		if calls == nil {

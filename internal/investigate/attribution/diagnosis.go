@@ -72,7 +72,8 @@ type Diagnosis struct {
 	// OtherServices have the fault with the same value of Separator.
 	OtherServices []string
 	// Victims has, by service, a symptom that only the screen has shown, whose cells are of another timeline. The
-	// services that were examined for the same origin have Links instead. See package outage.
+	// services that were examined for the same origin have Links instead. See package outage. The symptoms of an
+	// episode from an earlier tick are nil.
 	Victims map[string]*detect.Symptom
 	// DegradedCount is the number of services with Links or among Victims, before any restriction to a scope.
 	DegradedCount int

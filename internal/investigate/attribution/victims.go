@@ -31,6 +31,22 @@ func (d *Diagnosis) CountDegradedServices() {
 	d.DegradedCount = len(isLinked) + len(d.Victims)
 }
 
+// IsWide reports whether d degrades so many services that they are no longer listed or tracked one by one.
+func (d *Diagnosis) IsWide() bool {
+	const minDegradedCount = 32
+	return d.DegradedCount >= minDegradedCount
+}
+
+// HasVictimIn reports whether scope has one of d.Victims.
+func (d *Diagnosis) HasVictimIn(scope *localize.Scope) bool {
+	for service := range d.Victims {
+		if scope.Services[service] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // LinkVictims replaces d.Candidate by one that also has the impact of a few Victims in scope: that of its root, or else
 // those with the most bad requests, if possible of entry services.
 func (d *Diagnosis) LinkVictims(scope *localize.Scope, fault *detect.Symptom) {
@@ -40,7 +56,7 @@ func (d *Diagnosis) LinkVictims(scope *localize.Scope, fault *detect.Symptom) {
 		victims = []*detect.Symptom{root}
 	} else if scope.Root == "" || len(d.Links) == 0 {
 		victims = slices.DeleteFunc(slices.Collect(maps.Values(d.Victims)), func(victim *detect.Symptom) bool {
-			return scope.Services[victim.Service] == nil
+			return victim == nil || scope.Services[victim.Service] == nil
 		})
 	}
 	slices.SortFunc(victims, func(left, right *detect.Symptom) int {

@@ -30,14 +30,15 @@ type scanner struct {
 	signedSquares []float64
 	moments       []moments
 	masked        Series // The memory of the copy.
+	unexplained   Series // The memory of original, if the Timeline has MaskedCells.
 }
 
 var scannerPool = sync.Pool{New: func() any { return new(scanner) }}
 
 func (t *Timeline) acquireScanner(series Series, test Test) *scanner {
 	s := scannerPool.Get().(*scanner)
-	s.Timeline, s.test, s.original = t, test, series
-	s.setSeries(series)
+	s.Timeline, s.test, s.original = t, test, t.maskSeries(series, &s.unexplained)
+	s.setSeries(s.original)
 	return s
 }
 
@@ -67,7 +68,7 @@ func (t *Timeline) Scan(series Series, test Test) Shift {
 	}
 	s := t.acquireScanner(series, test)
 	defer s.release()
-	return s.scanSeries()
+	return s.excludeMaskedCells(s.scanSeries())
 }
 
 func (s *scanner) scanSeries() Shift {

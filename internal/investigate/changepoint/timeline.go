@@ -18,6 +18,8 @@ type Timeline struct {
 	// IsOpen means that the request named no baseline. All cells then ascend, a shift that is still going on can start
 	// at any of them, and each shift is compared with the cells just before it.
 	IsOpen bool
+	// MaskedCells ascend. A known fault that has ended explains them, so a scan takes them for cells without data.
+	MaskedCells []Interval
 }
 
 // Interval is the cells [First, End) of a Timeline.

@@ -152,7 +152,7 @@ func (d *detector) scanGroupFailures(group *summary.Instance, test changepoint.T
 // findStandingFailures compares group with the others in the current window. It finds a version or host that has failed
 // for as long as there is data. The result has no BaselineCells.
 func (d *detector) findStandingFailures(group *summary.Instance) changepoint.Shift {
-	current := d.Timeline.GetCurrent()
+	current := d.Timeline.SkipMaskedCells(d.Timeline.GetCurrent())
 	if total := sumInstanceCells(group, current); float64(total.FailureCount) <= outageShare/2*float64(total.RequestCount) ||
 		d.Timeline.GetDuration(changepoint.Interval{First: group.EndCell, End: current.End}) > time.Minute {
 		return changepoint.Shift{}

@@ -87,11 +87,11 @@ func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fa
 	} else if slices.Contains(fault.Explained, edge) {
 		return true
 	}
-	if slices.Contains(fault.Unexplained, edge) ||
+	isTypical := i.isTypicalOf(scope, fault, symptom)
+	if slices.Contains(fault.Unexplained, edge) && (edge.IsCall || !isTypical) ||
 		best.Kind == attribution.KindRelease && !best.IsOnlyCoincident {
 		return false
-	}
-	if i.isTypicalOf(scope, fault, symptom) {
+	} else if isTypical {
 		return true
 	}
 	neighbours := slices.Concat(scope.Graph.ListDownstream(i.Service), scope.Graph.ListCallers(i.Service))

@@ -1,9 +1,9 @@
 package explain
 
 import (
-	"fmt"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/infrastructure"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
@@ -83,9 +83,12 @@ func (i *Incident) isTypicalOf(scope *localize.Scope, fault *infrastructure.Faul
 			len(scope.Graph.ListCallees(i.Service)) > 0
 		return isExposed && i.canBeInherited()
 	}
-	hasValue := func(m *Mechanism) bool {
-		return m.blamesValue() && m.Separator.Name == fault.Key && slices.Contains(fault.Values, fmt.Sprint(m.Separator.Values[0]))
+	// The comparison counts a request as slow only if it is about as slow as the calls, which can have timed out.
+	hasValue := slices.ContainsFunc(i.CallPaths[0].Example.GetOrigin().Attributes, func(attribute block.Attribute) bool {
+		return attribute.Key == fault.Key && slices.Contains(fault.Values, attribute.Value.String())
+	})
+	if i.CallPaths[0].Kind == detect.Latency {
+		return (hasValue || fault.RequestExtent != infrastructure.NoEnd) && !localize.IsLocal(i.GetSymptom())
 	}
-	return slices.ContainsFunc(i.Mechanisms, hasValue) ||
-		fault.RequestExtent != infrastructure.NoEnd && i.CallPaths[0].Kind == detect.Latency && !localize.IsLocal(i.GetSymptom())
+	return hasValue && fault.FailsRequests
 }

@@ -57,9 +57,9 @@ func describeSharedFault(d *attribution.Diagnosis) string {
 	}
 }
 
-// describeExtent returns a space and a sentence if d degrades more services than were examined, and otherwise "".
+// describeExtent returns a space and a sentence if d is wide, and otherwise "".
 func describeExtent(d *attribution.Diagnosis) string {
-	if len(d.Victims) == 0 {
+	if !d.IsWide() {
 		return ""
 	}
 	return fmt.Sprintf(" It degrades at least %d services.", d.DegradedCount)
