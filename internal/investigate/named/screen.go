@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
+	"github.com/epochstore/epochstore/internal/semconv"
 )
 
 // Outcome is what a screen knows about the symptom in one service.
@@ -181,11 +182,24 @@ func (s *Screen) TestHealthMetric(
 	timeline *changepoint.Timeline, healthMetrics []summary.Metric, name string, change metrics.NamedChange,
 ) {
 	series := slices.DeleteFunc(slices.Clone(healthMetrics), func(metric summary.Metric) bool { return metric.Name != name })
-	if s.HasRecords = HasCurrentPoints(timeline, series); s.HasRecords {
+	if s.HasRecords = HasCurrentPoints(timeline, series); s.HasRecords && change.Ratio > 1 && isIdleCounter(timeline, series) {
+		s.Outcome = Absent
+	} else if s.HasRecords {
 		change.Ratio = math.Sqrt(change.Ratio)
 		s.TestMetric(timeline, series, change)
 		s.HasSteadyProxy = change.Labels == "" // Matchers can select a part of any size.
 	}
+}
+
+// isIdleCounter reports whether series are counters without any increase in the current window, so that no part of them
+// has risen.
+func isIdleCounter(timeline *changepoint.Timeline, series []summary.Metric) bool {
+	return !slices.ContainsFunc(series, func(metric summary.Metric) bool {
+		return metric.Instrument != semconv.Counter ||
+			slices.ContainsFunc(metric.Cells[timeline.CurrentStart:], func(cell summary.MetricCell) bool {
+				return cell.GetSum() != 0 || cell.Count != cell.IntervalCount // A first point can have any value.
+			})
+	})
 }
 
 // HasCurrentPoints reports whether any of series has a point in the current window.
