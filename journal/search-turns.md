@@ -39,6 +39,29 @@ node, and ignored nodes that were behind. It now runs one, and counts those. Thi
 (capacity 62), and 0.9 without a zone (capacity 1.2), which passes. But 60 to 90 s after the return they gave 11 instead of the required 31; the cause is undiagnosed. One attempt took 49 s instead of 45. The wait at the entry
 now counts a request's earlier attempts, which can have been the reason. The script was not run again.
 
+## A late record must not become 200 searches
+
+In a later run at full size, 60 to 78% were refused without a zone, and nearly all after a restart. Searches held 12 to 15 CPU slots, and ticks took up to 58 s. The code had four ways into that loop:
+
+| Before | Now |
+|---|---|
+| After 2 minutes without a tick, every request searched. With a younger stale record, large scopes without an episode and windows after the record did, and projections searched up to four suspects. | The record of over 256 services serves for 15 minutes. A request about the time after it is a projection with a gap, unless its scope is small and has no episode. |
+| A search that waited for an overdue tick kept its snapshot, and so repeated that tick after its publication. | It starts again under a new pin once a newer record answers it. |
+| 65 and 4,000 services shared a queue that started 12 at once on each node. A search of 60 degraded services was a cheap one. | Three queues by cost, which start 12, 4 and 1. A search changes its queue when its cost becomes known. |
+| One refusal made a queue refuse at once for a minute. | That ends when the queue drains, and does not apply while the analysis is overdue. |
+
+| Option | Verdict |
+|---|---|
+| Answer from the last record when the wait times out | Rejected: the bytes under one snapshot would depend on the load. The record's age is part of the snapshot. |
+| A record of any age | Rejected: an idle tenant has no ticks, and would get its last episodes for 26 hours. |
+| Project small healthy scopes too | Rejected: their search reads only rollups, and a projection would be `inconclusive`. |
+| Share one search among equal requests | Not built. Each has its own pin, and four fifths of a burst are distinct. |
+
+My first restart polled for the record only while waiting. The record also ends the overdue state, so 5 of 20 searches got their turn before the next poll. A search now checks once more with its turn.
+
+**The cost:** after a stale record, a regression that only the request's baseline shows is a gap instead of a cause, or is not examined if most of the window follows the record. A search is still refused after 30 s without a turn.
+These changes were tested in virtual time, and not measured under a real overload. The limits count searches, not their CPU time.
+
 ## A late host of another service
 
 In the same runs, up to 23% of the answers were `inconclusive` without a fault, because any of 60,000 hosts can start a pod of any service. A verdict now waits only for the known origins of its

@@ -27,7 +27,7 @@ Only the chosen options were built, apart from those under [What failed](#what-f
 | What answers a healthy scope? | A search, unless the request is about all of over 64 services. | The fleet's threshold is higher than that of a small scope, so the record cannot vouch for it. |
 | What if the request's windows do not show an episode? | A search of a small scope, and a note in a large one | One episode would make every fleet-wide request repeat the analysis. |
 
-A projection passes no concurrency limit and never waits for a tick. Without a record of the last 30 s, or 2 minutes above 64 services, the request is a search.
+A projection passes no concurrency limit and never waits for a tick. Without a record of the last 30 s, or [up to 15 minutes](search-turns.md#a-late-record-must-not-become-200-searches) in a large fleet, the request is a search.
 
 ## Measurements
 
@@ -92,5 +92,5 @@ In `first` and `cold`, the projection itself took 1.2 to 1.8 s, for the raw scan
 
 - A fleet-wide request with its own windows still asks every owner for totals, and the first request for a baseline slice scans rows.
 - The tick's longest steps are the explanation (0.8 to 2.9 s) and the screen (0.6 to 2 s). Both start anew in each tick. A fault of most services on starved nodes exceeded the earlier timeout of 20 s.
-- Named symptoms are searches. There are no wide or tentative episodes. `Signs`, and the ended episodes of 26 hours, are the record's inputs for them.
+- There are no wide or tentative episodes. `Signs`, and the ended episodes of 26 hours, are the record's inputs for them.
 - The known bug `investigation_drift_in_large_fleet` is not fixed. Its test now runs a search, because the end of a tick's window hid it.
