@@ -61,22 +61,41 @@ func (r *Reader) newEvaluation(lookbackDelta time.Duration) *evaluation {
 func (r *Reader) Evaluate(
 	ctx context.Context, text string, steps Steps, lookbackDelta time.Duration,
 ) (parser.Value, annotations.Annotations, error) {
+	value, notes, startMillis, err := r.evaluateText(ctx, text, steps, lookbackDelta)
+	if warning := r.describeExpiry(startMillis); warning != "" {
+		notes.Add(errors.New(warning))
+	}
+	return value, notes, err
+}
+
+// noSampleMillis is the start of the samples of an expression without a selector.
+const noSampleMillis = math.MaxInt64
+
+// describeExpiry returns a warning if samples from startMillis on have expired, and otherwise "".
+func (r *Reader) describeExpiry(startMillis int64) string {
+	if startMillis == noSampleMillis {
+		return ""
+	}
+	return r.snapshot.DescribeExpiry(model.Metrics, min(max(startMillis, 0), math.MaxInt64/nanosPerMilli)*nanosPerMilli)
+}
+
+// evaluateText is Evaluate without the warning of describeExpiry, whose argument it returns.
+func (r *Reader) evaluateText(
+	ctx context.Context, text string, steps Steps, lookbackDelta time.Duration,
+) (_ parser.Value, _ annotations.Annotations, startMillis int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, MaxDuration)
 	defer cancel()
 	e := r.newEvaluation(lookbackDelta)
 	preparedQuery, statement, err := e.prepareQuery(ctx, &e.queryable, text, steps)
-	if err != nil {
-		return nil, nil, model.Errorf(model.CodeInvalidArgument, "invalid parameter \"query\": %v", err)
+	if startMillis = noSampleMillis; err != nil {
+		return nil, nil, startMillis, model.Errorf(model.CodeInvalidArgument, "invalid parameter \"query\": %v", err)
 	}
 	r.namedLabels, r.counterSelectors = listNamedLabels(statement.Expr), findCounterSelectors(statement.Expr)
-	startMillis, _ := promql.FindMinMaxTime(statement) // Before the statement is rewritten.
-	hasSelector := len(parser.ExtractSelectors(statement.Expr)) > 0
-	value, err := e.finishQuery(ctx, preparedQuery, statement, steps)
-	startNanos := min(max(startMillis, 0), math.MaxInt64/int64(time.Millisecond)) * int64(time.Millisecond)
-	if warning := r.snapshot.DescribeExpiry(model.Metrics, startNanos); warning != "" && hasSelector {
-		e.annotations.Add(errors.New(warning))
+	if len(parser.ExtractSelectors(statement.Expr)) > 0 {
+		startMillis, _ = promql.FindMinMaxTime(statement) // Before the statement is rewritten.
 	}
-	return value, e.annotations, err
+	value, err := e.finishQuery(ctx, preparedQuery, statement, steps)
+	return value, e.annotations, startMillis, err
 }
 
 // finishQuery rewrites and executes a prepared query in a CPU slot.

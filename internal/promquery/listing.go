@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -168,6 +169,25 @@ func (s *selector) reduceKeys(keys query.SeriesKeys) ([]byte, func([]byte) part.
 		}
 		return part.DetailNone
 	}, nil
+}
+
+// classifyRuns implements query.RunSelector for the listings of label values and metadata.
+func (s *selector) classifyRuns(table *block.RunTable) func(block.SeriesRun) query.RunClass {
+	const anyCode = math.MaxUint32
+	families := newCodeCache(&table.Series, table.Series.Len(), s.selectFamily)
+	return func(run block.SeriesRun) query.RunClass {
+		source := families.get(run.Series)
+		switch {
+		case s.reduction == reduceToMetadata || s.labelName == nameLabel || len(source.matching) == 0 ||
+			!source.listsTargetLabel && !source.listsOptionalLabel && !s.listsTargetInfo(source.family):
+			return query.RunClass{run.Series, anyCode, anyCode}
+		case source.family == targetInfoFamily || source.hasAttributeFor(s.labelName) ||
+			s.labelName == labels.BucketLabel || s.labelName == quantileLabel:
+			return query.RunClass{run.Series, run.Resource, run.Scope}
+		default: // Only the origin has the label.
+			return query.RunClass{anyCode - uint32(part.GetProtocol(source.series)), run.Resource, run.Scope}
+		}
+	}
 }
 
 // visitListedRuns calls visitOutput at least once with each output that a run has, and visitRun with each run that has

@@ -34,6 +34,10 @@ func (r *Reader) scanWithMargins(
 	}
 	order = sortByHash(order)
 	hashes := findAmbiguousHashes(chunks, order, true)
+	if r.streams != nil {
+		r.streams.addChunks(chunks, order)
+		r.streams.isAmbiguous = r.streams.isAmbiguous || len(hashes) > 0
+	}
 	if len(hashes) == 0 {
 		return chunks, order, nil
 	}

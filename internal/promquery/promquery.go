@@ -118,6 +118,7 @@ type Reader struct {
 	builtLabelBytes  int
 	namedLabels      []string                 // See listNamedLabels.
 	counterSelectors map[*labels.Matcher]bool // See findCounterSelectors.
+	streams          *streamSet               // Optional. Each scan adds to it.
 
 	memoryMutex  sync.Mutex
 	memory       *admission.Account

@@ -61,6 +61,9 @@ func compileSelector(data []byte) (query.Selector, error) {
 	if s.reduction == reduceToDigests {
 		result.Runs.AddColumns = markBucketDecreases
 	}
+	if s.reduction == reduceToLabelValues || s.reduction == reduceToMetadata {
+		result.Runs.ClassifyRuns = s.classifyRuns
+	}
 	result.Runs.SelectsSeries = s.reduction.readsSamples()
 	result.Runs.NeedsScopes = !s.reduction.returnsStrings() || isScopeLabel(s.labelName) ||
 		slices.ContainsFunc(s.matchedNames, isScopeLabel)

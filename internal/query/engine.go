@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/cache"
 	"github.com/epochstore/epochstore/internal/catalog"
@@ -32,6 +33,7 @@ type (
 	PartOpener  = scan.PartOpener
 	Selector    = scan.Selector
 	RunSelector = scan.RunSelector
+	RunClass    = scan.RunClass
 	SeriesKeys  = scan.SeriesKeys
 )
 
@@ -61,8 +63,9 @@ type Engine struct {
 	countIndex     CountIndex // Optional.
 	minIndexedRows int64
 
-	results *cache.Cache[resultKey, any]
-	rowsIDs *cache.Cache[rowsIDKey, RowsID]
+	results     *cache.Cache[resultKey, any]
+	rowsIDs     *cache.Cache[rowsIDKey, RowsID]
+	evaluations *cache.Cache[xxh3.Uint128, any]
 }
 
 // NewEngine returns an Engine and registers its RPC handler.
@@ -82,10 +85,11 @@ func NewEngine(options Options) *Engine {
 		}),
 		executor: scan.NewExecutor(scan.Options{
 			Catalog: options.Catalog, Logs: options.Logs, Parts: options.Parts,
-			CacheBytes: 87 * percent, ScannedRows: scannedRows,
+			CacheBytes: 81 * percent, ScannedRows: scannedRows,
 		}),
-		results: cache.New[resultKey, any](12 * percent),
-		rowsIDs: cache.New[rowsIDKey, RowsID](percent),
+		results:     cache.New[resultKey, any](12 * percent),
+		rowsIDs:     cache.New[rowsIDKey, RowsID](percent),
+		evaluations: cache.New[xxh3.Uint128, any](6 * percent),
 	}
 	if options.Registerer != nil {
 		options.Registerer.MustRegister(retries, scannedRows)

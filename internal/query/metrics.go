@@ -7,7 +7,9 @@ import (
 )
 
 func (e *Engine) listCaches() map[string]scan.Cache {
-	return map[string]scan.Cache{"blocks": e.executor.GetCache(), "results": e.results, "row_ids": e.rowsIDs}
+	return map[string]scan.Cache{
+		"blocks": e.executor.GetCache(), "results": e.results, "row_ids": e.rowsIDs, "evaluations": e.evaluations,
+	}
 }
 
 // ClearCaches empties the caches of this node.

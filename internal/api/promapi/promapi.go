@@ -164,11 +164,12 @@ func (c *call) evaluate(steps promquery.Steps) error {
 	if c.err != nil {
 		return c.err
 	}
-	value, notes, err := c.reader.Evaluate(c.request.Context(), text, steps, lookbackDelta)
+	result, err := c.reader.EvaluateCached(c.request.Context(), text, steps, lookbackDelta)
 	if err != nil {
 		return err
 	}
-	c.warnings, c.infos = notes.AsStrings(text, 0, 0)
+	value := result.Value
+	c.warnings, c.infos = result.Warnings, result.Infos
 	c.body = append(append(append(c.body, `{"resultType":"`...), value.Type()...), `","result":`...)
 	switch typedValue := value.(type) {
 	case promql.Vector:

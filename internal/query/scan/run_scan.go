@@ -71,8 +71,8 @@ func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]
 	// Otherwise the response that left the blocks unread had these results.
 	if err == nil && len(s.Units[whole.unitIndex].Blocks) == 0 {
 		err = cmp.Or(addResult(selection.keysPartial, nil),
-			addResult(s.getScanResult(ctx, whole, func(context.Context) ([]byte, error) {
-				return s.reduceWithoutPoints(partState.chunks, selection), nil
+			addResult(s.getScanResult(ctx, whole, func(ctx context.Context) ([]byte, error) {
+				return s.reduceWithoutPoints(ctx, partState.chunks, selection)
 			})))
 	}
 	if err != nil {
@@ -80,7 +80,7 @@ func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]
 	}
 	partState.chunks = slices.DeleteFunc(partState.chunks, func(c chunk) bool {
 		blockSelection := &selection.blocks[c.blockIndex]
-		return len(blockSelection.runs) == 0 || (!blockSelection.needsPoints && s.selectsAllRows(&c))
+		return len(blockSelection.runs) == 0 || (!blockSelection.needsPoints && s.isReducedWithPart(&c))
 	})
 	if len(partState.chunks) == 0 {
 		return nil
@@ -136,8 +136,16 @@ func (s *runScan) selectsAllRows(c *chunk) bool {
 	return c.mask.selectsAll() && c.isInOneRange(s.Ranges)
 }
 
-// reduceWithoutPoints reduces the runs for which no block has to be read.
-func (s *runScan) reduceWithoutPoints(chunks []chunk, selection *runSelection) []byte {
+// isReducedWithPart reports whether reduceWithoutPoints has the runs of c that need no points.
+func (s *runScan) isReducedWithPart(c *chunk) bool {
+	return s.ClassifyRuns != nil || s.selectsAllRows(c)
+}
+
+func (s *runScan) reduceWithoutPoints(ctx context.Context, chunks []chunk, selection *runSelection) ([]byte, error) {
+	if s.ClassifyRuns != nil && slices.ContainsFunc(chunks, func(c chunk) bool { return !s.selectsAllRows(&c) }) {
+		hits, err := s.findClassHits(ctx, chunks, selection)
+		return s.Reduce(selection.withRuns(hits), &block.Block{}), err
+	}
 	var runs []block.SeriesRun
 	for index := range chunks {
 		if c := &chunks[index]; s.selectsAllRows(c) {
@@ -148,7 +156,7 @@ func (s *runScan) reduceWithoutPoints(chunks []chunk, selection *runSelection) [
 			}
 		}
 	}
-	return s.Reduce(selection.withRuns(runs), &block.Block{})
+	return s.Reduce(selection.withRuns(runs), &block.Block{}), nil
 }
 
 // scanChunk reduces the runs of a chunk that scanIndexes has left.
@@ -161,7 +169,7 @@ func (s *runScan) scanChunk(ctx context.Context, evaluator *kernel.Evaluator, c 
 	}
 	selection, selectsAllRows := partState.selection, s.selectsAllRows(c)
 	runs := slices.DeleteFunc(slices.Clone(selection.blocks[c.blockIndex].runs), func(run block.SeriesRun) bool {
-		return selectsAllRows && !selection.needsPoints[run.Series]
+		return s.isReducedWithPart(c) && !selection.needsPoints[run.Series]
 	})
 	slices.SortFunc(runs, func(a, b block.SeriesRun) int { return cmp.Compare(a.FirstRow, b.FirstRow) })
 	columns := selection.columns

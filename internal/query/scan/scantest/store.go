@@ -4,6 +4,7 @@ package scantest
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/avoidance"
 	"github.com/epochstore/epochstore/internal/block"
@@ -72,6 +73,9 @@ func (s *Store) AddPart(isPartial bool, blocks ...*block.Block) error {
 	}})
 	return err
 }
+
+// RemovePart removes the part at index from the plans.
+func (s *Store) RemovePart(index int) { s.parts = slices.Delete(s.parts, index, index+1) }
 
 // Self implements dispatch.Transport.
 func (s *Store) Self() model.Peer { return model.Peer{ID: nodeID, Address: "memory"} }
