@@ -22,9 +22,16 @@ func startIncidentLoad(t *testing.T, cluster *simtest.Cluster, onset time.Time) 
 func startScenarioLoad(
 	t *testing.T, cluster *simtest.Cluster, scenario loadgen.Scenario, onset time.Time, lag loadgen.Lag,
 ) (_ *loadgen.Incident, stop func()) {
-	fleet, err := loadgen.NewFleet(loadgen.Config{
+	return startFleetLoad(t, cluster, loadgen.Config{
 		Seed: 1, ServiceCount: 20, HostCount: 60, SeriesPerHost: 20, SpansPerSecond: 400, LogsPerSecond: 40,
-	})
+	}, scenario, onset, lag)
+}
+
+func startFleetLoad(
+	t *testing.T, cluster *simtest.Cluster, configuration loadgen.Config, scenario loadgen.Scenario, onset time.Time,
+	lag loadgen.Lag,
+) (_ *loadgen.Incident, stop func()) {
+	fleet, err := loadgen.NewFleet(configuration)
 	requireSuccess(t, err)
 	incident, err := fleet.PlanIncident(loadgen.IncidentOptions{
 		Scenario: scenario, Seed: 1, Onset: model.Time(onset.UnixNano()),
