@@ -108,8 +108,13 @@ func (r reader) executeSearch(ctx context.Context, search *changes.Search) (chan
 	for next := search.PlanReads(); len(next) > 0; next = search.PlanFurtherReads(next) {
 		err := admission.ForEach(ctx, len(next), readConcurrency, func(ctx context.Context, index int) error {
 			rows, err := r.queryOwner(ctx, next[index].Service, next[index].Request)
-			next[index].Rows = slices.Concat(rows...)
-			return err
+			if err != nil {
+				return err
+			}
+			return admission.Run(ctx, func(context.Context) error {
+				search.SetRows(next[index], rows[0])
+				return nil
+			})
 		})
 		if reads = append(reads, next...); err != nil {
 			return changeList{}, err

@@ -66,7 +66,7 @@ var (
 	// changePhrases is in order of precedence. A noun needs one of changeVerbs.
 	changePhrases = []struct {
 		kind           ChangeKind
-		phrases, nouns []string
+		phrases, nouns *phraseSet
 	}{
 		{ChangeMessage, compilePhrases("unchanged no_change* not_modified not_changed up_to_date nothing_to"), nil},
 		{ChangeFlag, nil, compilePhrases("flag flags toggle feature experiment kill_switch killswitch")},
@@ -89,9 +89,14 @@ var (
 	}
 )
 
-func compilePhrases(list string) (phrases []string) {
+// phraseSet has phrases by the low bits of their first byte, so that each word of a text is compared with few of them.
+type phraseSet [32][]string
+
+func compilePhrases(list string) *phraseSet {
+	phrases := &phraseSet{}
 	for phrase := range strings.FieldsSeq(list) {
-		phrases = append(phrases, strings.TrimSuffix("_"+phrase+"_", "*_"))
+		bucket := &phrases[int(phrase[0])%len(phrases)]
+		*bucket = append(*bucket, strings.TrimSuffix(phrase+"_", "*_"))
 	}
 	return phrases
 }
@@ -127,8 +132,19 @@ var toolPhrases = compilePhrases(`config* settings flag* unleash deploy* argocd 
 // IsToolName reports whether the name of service suggests that it changes other services.
 func IsToolName(service string) bool { return containsPhrase(parseName(service), toolPhrases) }
 
-func containsPhrase(name words, phrases []string) bool {
-	return slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(string(name), phrase) })
+// containsPhrase reports whether one of phrases, which can be nil, starts at a word of name.
+func containsPhrase(name words, phrases *phraseSet) bool {
+	for index := 1; phrases != nil && index < len(name); index++ {
+		if name[index-1] != '_' {
+			continue
+		}
+		for _, phrase := range phrases[int(name[index])%len(phrases)] {
+			if strings.HasPrefix(string(name[index:]), phrase) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // IsDeploymentKey reports whether key belongs to OpenTelemetry's conventions for CI/CD pipelines and deployments.

@@ -11,7 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/simtest"
 )
 
-// sumMetric returns the sum of the counter or gauge name over nodes.
+// sumMetric returns the sum of the counter, gauge or histogram count name over nodes.
 func sumMetric(t *testing.T, cluster *simtest.Cluster, name string, nodes []*simtest.Node) (sum float64) {
 	t.Helper()
 	for _, member := range nodes {
@@ -26,7 +26,7 @@ func sumMetric(t *testing.T, cluster *simtest.Cluster, name string, nodes []*sim
 			t.Fatalf("node=%s lacks metric=%s, with error=%v", member.Name, name, err)
 		}
 		for _, metric := range families[name].GetMetric() {
-			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + float64(metric.GetHistogram().GetSampleCount())
 		}
 	}
 	return sum

@@ -14,7 +14,7 @@ import (
 
 // planVariantCount returns the read that counts the variants in the records of read, or nil if it has no evaluation.
 func planVariantCount(read *Read) *Read {
-	for _, row := range read.Rows {
+	for _, row := range read.rows {
 		if !bytes.Contains(row.JSON, []byte(semconv.FlagKeyKeys[0])) || !ParseRecord(row).isEvaluation {
 			continue
 		}
@@ -43,7 +43,7 @@ func listAttributeFields(keys []string) (fields []string) {
 func planNewVariants(counts *Read) (reads []*Read) {
 	const maxVariantCount, minEarlierCount = 16, 20
 	isSeen, flagCounts, flagTimes := map[[2]any]bool{}, map[string]float64{}, map[string]model.Time{}
-	for _, row := range counts.Rows {
+	for _, row := range counts.rows {
 		flag, _ := row.Group[0].(string)
 		if _, isNested := row.Group[1].([]byte); isNested || flag == "" {
 			continue

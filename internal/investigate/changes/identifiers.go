@@ -63,6 +63,10 @@ func findID(kind semconv.ChangeKind, text string) (id string) {
 			isCompoundName(values[0]) && !strings.Contains(text, values[0]+"=") {
 			return values[0]
 		}
+		rank := slices.Index(idLabels, word)
+		if rank < 0 || rank >= bestRank {
+			continue
+		}
 		for len(values) > 1 && slices.Contains([]string{"changed", "updated", "is", "now", "from", "to"}, values[0]) {
 			values = values[1:]
 		}
@@ -72,14 +76,16 @@ func findID(kind semconv.ChangeKind, text string) (id string) {
 		isFormer := slices.ContainsFunc(append(label, strings.ToLower(tokens[max(index-1, 0)])), func(word string) bool {
 			return word == "previous" || word == "prev" || word == "old" || word == "base"
 		})
-		if rank := slices.Index(idLabels, word); rank >= 0 && rank < bestRank && hasDigit(values[0]) && !isFormer {
+		if hasDigit(values[0]) && !isFormer {
 			id, bestRank = values[0], rank
 		}
 	}
-	if index := slices.IndexFunc(tokens, versionPattern.MatchString); id == "" && kind == semconv.ChangeRelease && index >= 0 {
+	if id != "" || kind != semconv.ChangeRelease {
+		return id
+	} else if index := slices.IndexFunc(tokens, versionPattern.MatchString); index >= 0 {
 		return tokens[index]
 	}
-	return id
+	return ""
 }
 
 var versionPattern = regexp.MustCompile(`^(v[0-9]+(\.[0-9]+)*|[0-9]+\.[0-9]+\.[0-9]+)(-.+)?$`)

@@ -53,7 +53,9 @@ func TestParseRecord(t *testing.T) {
 func listToolChanges(rows []query.Row) []Change {
 	lookup := Lookup{Times: model.TimeRange{Start: 1, End: int64(24 * time.Hour)}, Extent: AllServices}
 	search := NewSearch(lookup, Directory{Services: []string{"ledger", "tool"}}, []ServiceIndex{{Service: "tool", IsTool: true}})
-	return search.ListChanges([]*Read{{Service: "tool", Rows: rows}})
+	read := &Read{Service: "tool"}
+	search.SetRows(read, rows)
+	return search.ListChanges([]*Read{read})
 }
 
 func FuzzListChanges(f *testing.F) {

@@ -38,12 +38,13 @@ type Search struct {
 	firstNanos int64
 }
 
-// Read is a query of the records of one service. The caller sets Rows.
+// Read is a query of the records of one service. The caller passes its rows to Search.SetRows.
 type Read struct {
 	Service string
 	Request query.Request
-	Rows    []query.Row
 
+	rows         []query.Row
+	records      []Record // Those of rows that can be changes.
 	priority     readPriority
 	rowCount     int64 // Zero for a result of PlanFurtherReads.
 	scannedCount float64
@@ -240,13 +241,13 @@ func (s *Search) PlanFurtherReads(reads []*Read) (furtherReads []*Read) {
 			furtherReads = append(furtherReads, planNewVariants(read)...)
 		}
 		if read.rowCount == 0 {
-			s.IsTruncated = s.IsTruncated || read.hasChanges && len(read.Rows) == read.Request.Limit
+			s.IsTruncated = s.IsTruncated || read.hasChanges && len(read.rows) == read.Request.Limit
 			continue
 		}
 		if counts := planVariantCount(read); counts != nil {
 			furtherReads = append(furtherReads, counts)
 		}
-		if len(s.names) > 0 && s.indexes[read.Service].IsTool && len(read.Rows) == read.Request.Limit {
+		if len(s.names) > 0 && s.indexes[read.Service].IsTool && len(read.rows) == read.Request.Limit {
 			furtherReads = append(furtherReads, s.planNamedReads(read)...)
 		}
 	}
@@ -275,7 +276,7 @@ func (s *Search) planNamedReads(read *Read) (namedReads []*Read) {
 		mentionCounts["attr."+semconv.ChangeServicesKey], mentionCounts["attr."+semconv.ChangeHostsKey] = 2*sampleSize, 2*sampleSize
 	}
 	for position := range sampleSize {
-		for key, text := range decodeMembers(read.Rows[position*len(read.Rows)/sampleSize].JSON) {
+		for key, text := range decodeMembers(read.rows[position*len(read.rows)/sampleSize].JSON) {
 			source, _, _ := strings.Cut(key, ".")
 			if source == "body" {
 				key = source
@@ -303,27 +304,32 @@ func (s *Search) planNamedReads(read *Read) (namedReads []*Read) {
 	}
 	for _, selection := range selections {
 		request := read.Request
-		request.End, request.Limit = read.Rows[len(read.Rows)-1].Time+1, maxRowsPerRead
+		request.End, request.Limit = read.rows[len(read.rows)-1].Time+1, maxRowsPerRead
 		request.Filter = slices.Concat(request.Filter, selection)
 		namedReads = append(namedReads, &Read{Service: read.Service, Request: request, hasChanges: read.hasChanges})
 	}
 	return namedReads
 }
 
+// SetRows gives read its rows, and parses them. It can run concurrently for different reads.
+func (s *Search) SetRows(read *Read, rows []query.Row) {
+	if read.rows = rows; len(read.Request.Aggregates) > 0 {
+		return
+	}
+	for _, row := range rows {
+		record := ParseRecord(row)
+		isOfRequest := s.isOfRequest(&record) || record.isEvaluation && !read.isOfNewVariant
+		if record.Kind != "" && !isOfRequest && s.Times.Contains(record.changeNanos) {
+			read.records = append(read.records, record)
+		}
+	}
+}
+
 // ListChanges returns the changes in the rows of reads, in time order.
 func (s *Search) ListChanges(reads []*Read) []Change {
 	var records []Record
 	for _, read := range reads {
-		if len(read.Request.Aggregates) > 0 {
-			continue
-		}
-		for _, row := range read.Rows {
-			record := ParseRecord(row)
-			isOfRequest := s.isOfRequest(&record) || record.isEvaluation && !read.isOfNewVariant
-			if record.Kind != "" && !isOfRequest && s.Times.Contains(record.changeNanos) {
-				records = append(records, record)
-			}
-		}
+		records = append(records, read.records...)
 	}
 	slices.SortStableFunc(records, compareRecords)
 	// A receiver that polls sends an event again, and two reads can overlap.
