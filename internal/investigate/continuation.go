@@ -64,8 +64,7 @@ func (a continuationStage) selectNewSuspects() (names []string, hasClearOnset bo
 			a.previous.IsRecent(timeline.Cells[service.LastEscalationCell])
 		for index := range service.Symptoms {
 			symptom := &service.Symptoms[index]
-			isLoss := symptom.Kind == detect.Throughput || symptom.Kind == detect.MissingLogs
-			if a.previous.CanBeNew(timeline, symptom) && (!isLoss || service.Score > detect.MinSuspectScore) {
+			if a.previous.CanBeNew(timeline, symptom) && (!symptom.IsLoss() || service.Score > detect.MinSuspectScore) {
 				isAfterSearch := timeline.Cells[symptom.Cells.First].Start >= a.previous.SearchedNanos
 				isSuspect, hasClearOnset = true, hasClearOnset ||
 					isAfterSearch && symptom.IsTraceable() && !symptom.IsProvisional && symptom.Evidence >= detect.ClearEvidence

@@ -73,7 +73,12 @@ func (a *detectionStage) scoreServices(ctx context.Context) (baselineEnd int64, 
 // screenLateServices scores the selected services again in the cells that they have delivered, if the late ones are
 // many. The first screen does not have the coverage, and takes late records for lost ones.
 func (a *detectionStage) screenLateServices(ctx context.Context, minEvidence float64) (err error) {
-	names := a.scope.SelectNotable(func(service *detect.Findings) bool { return service.Score >= detect.MinSuspectScore })
+	names := a.scope.SelectNotable(func(service *detect.Findings) bool {
+		// Late records neither fail nor slow down requests, so most victims of a wide fault keep their score.
+		hasOnlyBadRecords := service.Score >= 1 && service.MinScore == 0 &&
+			!slices.ContainsFunc(service.Symptoms, func(symptom detect.Symptom) bool { return symptom.IsLoss() })
+		return service.Score >= detect.MinSuspectScore && !hasOnlyBadRecords
+	})
 	if len(names) <= smallScopeSize {
 		return nil
 	}

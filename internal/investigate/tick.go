@@ -47,14 +47,18 @@ func (r reader) analyzeFleet(ctx context.Context, previous *analysis.Record, may
 	tick, _ := GetTick(r.snapshot.Epoch.SealedAt)
 	isRepeated := mayContinue && tick > defaultEnd && previous != nil && previous.TickNanos == defaultEnd
 	end, err := r.findDeliveredEnd(ctx, defaultEnd, previous)
-	if err != nil || isRepeated && end < defaultEnd {
+	if err != nil {
 		return nil, err
 	}
 	endStep(ctx, "coverage")
 	analyzeThrough := func(ctx context.Context, endNanos int64) (*analysis.Content, error) {
 		return r.analyzeWindow(ctx, previous, endNanos, mayContinue)
 	}
-	if end < defaultEnd {
+	// Beside a wide fault, the check of the newest cells would examine each of its victims again.
+	if end < defaultEnd || previous != nil && previous.CountEstablishedVictims() > smallScopeSize {
+		if isRepeated {
+			return nil, nil
+		}
 		return analyzeThrough(ctx, end)
 	}
 	// The newest cells rarely extend the window, so the usual one is analyzed while they are checked.

@@ -115,9 +115,21 @@ func (r *Record) CanBeNew(timeline *changepoint.Timeline, symptom *detect.Sympto
 // HasEstablishedFault reports whether service is the cause or a member of an ongoing episode that is no longer young.
 func (r *Record) HasEstablishedFault(service string) bool {
 	return slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
-		return episode.affects(service) && episode.Times.End-episode.Times.Start >= int64(minEstablishedAge)
+		return episode.affects(service) && !episode.isYoung()
 	})
 }
+
+// CountEstablishedVictims sums the victims of the ongoing episodes that are no longer young.
+func (c *Content) CountEstablishedVictims() (count int) {
+	for _, episode := range c.ListOngoingEpisodes() {
+		if !episode.isYoung() {
+			count += len(episode.Diagnosis.Victims)
+		}
+	}
+	return count
+}
+
+func (e *Episode) isYoung() bool { return e.Times.End-e.Times.Start < int64(minEstablishedAge) }
 
 func (e *Episode) affects(service string) bool {
 	return !e.HasEnded && (e.Diagnosis.Service == service || e.HasMember(service))

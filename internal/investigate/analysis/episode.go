@@ -100,7 +100,7 @@ func (c *Content) TrackEpisodes(previous *Record, retests []*Content, retainedFr
 		case endNanos != 0:
 			ended = append(ended, endEpisode(episode, endNanos))
 		case episode.FoundCount >= minEstablishedCount && episode.MissedCount < maxMissedCount &&
-			episode.Times.End >= max(c.Current.Start, episode.Times.Start+int64(minEstablishedAge)):
+			episode.Times.End >= c.Current.Start && !episode.isYoung():
 			missed := trimFindings(episode)
 			missed.Times.End, missed.MissedCount = c.Current.End, episode.MissedCount+1
 			c.Episodes = append(c.Episodes, missed)

@@ -158,6 +158,11 @@ func (s *Symptom) CopyWithTimesOf(other *Symptom) *Symptom {
 	return &moved
 }
 
+// IsLoss reports whether s is a lack of records, which late ones give too.
+func (s *Symptom) IsLoss() bool {
+	return s.Kind == Throughput || s.Kind == MissingLogs || s.Kind == Unavailable
+}
+
 // IsSilence reports whether s means that the service, or only its telemetry, has stopped.
 func (s *Symptom) IsSilence() bool { return s.Kind == Throughput && s.IsProvisional && !s.IsTooRecent }
 
