@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -21,7 +22,7 @@ type continuationStage struct {
 
 // continueRecord returns the continuation of a.previous, or nil if a fault can have begun or ended.
 func (a continuationStage) continueRecord(ctx context.Context) (*analysis.Content, error) {
-	defer endStep(ctx, "continue")
+	defer steptimer.EndStep(ctx, "continue")
 	baselineEnd, err := a.scoreServices(ctx)
 	if err != nil {
 		return nil, err

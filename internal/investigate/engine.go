@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/explain"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup"
@@ -157,7 +158,7 @@ func (e *Engine) Analyze(ctx context.Context, snapshot catalog.Snapshot, request
 	r := reader{e, snapshot}
 	result, reason, err := r.projectRequest(ctx, request)
 	if reason == "" || err != nil {
-		setMethod(ctx, methodProjection)
+		steptimer.SetMethod(ctx, methodProjection)
 		return result, err
 	}
 	e.searchReasons.WithLabelValues(string(reason)).Inc()
@@ -198,7 +199,7 @@ func (r reader) searchRequest(ctx context.Context, request Request, plan followU
 	} else if plan.endNanos = newestEnd; newestEnd != 0 {
 		return r.searchRequest(ctx, request, plan)
 	}
-	endStep(ctx, "bounds")
+	steptimer.EndStep(ctx, "bounds")
 	first.stage.removeRefutedChanges(measurements)
 	last := first
 	if next, isUseful := first.stage.planFollowUp(measurements); isUseful {
@@ -232,13 +233,13 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 		s.result, err = screen.buildExpiredResult()
 		return s, err
 	}
-	endStep(ctx, "screen")
+	steptimer.EndStep(ctx, "screen")
 	s.stage = &coverageStage{screenStage: screen}
 	named := &namedStage{scopeReader: screen.scopeReader, gaps: screen.gaps}
 	if err := admission.CallAll(ctx, s.stage.loadCoverage, named.findNamedServices); err != nil {
 		return s, err
 	}
-	endStep(ctx, "coverage")
+	steptimer.EndStep(ctx, "coverage")
 	details := &detectionStage{coverageStage: s.stage, namedServices: named.namedServices}
 	if plan.canContinue {
 		s.continuation, err = continuationStage{details, plan.previous}.continueRecord(ctx)
@@ -250,7 +251,7 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 	if err != nil {
 		return s, err
 	}
-	endStep(ctx, "detect")
+	steptimer.EndStep(ctx, "detect")
 	callPaths, err := (&traceStage{screen.scopeReader, screen.gaps}).traceSymptoms(ctx)
 	if err != nil {
 		return s, err
@@ -259,7 +260,7 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 	if s.incidents, err = explanation.locateIncidents(ctx, callPaths); err != nil {
 		return s, err
 	}
-	endStep(ctx, "localize")
+	steptimer.EndStep(ctx, "localize")
 	diagnoses, err := explanation.explainIncidents(ctx, s.incidents)
 	if err != nil {
 		return s, err
@@ -271,8 +272,8 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 	if err := (&onsetStage{details}).dateReport(ctx, diagnoses, endedSymptoms); err != nil {
 		return s, err
 	}
-	endStep(ctx, "explain")
-	defer endStep(ctx, "evidence")
+	steptimer.EndStep(ctx, "explain")
+	defer steptimer.EndStep(ctx, "evidence")
 	s.analysis, err = (&reportStage{s.stage}).buildAnalysis(ctx, diagnoses, endedSymptoms)
 	if s.analysis.NamedServices = named.namedServices; err != nil || len(diagnoses) == 0 {
 		return s, err

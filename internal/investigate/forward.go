@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/avoidance"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 	"github.com/epochstore/epochstore/internal/rpc"
@@ -42,9 +43,9 @@ type forwardedRequest struct {
 
 // forwardedResponse includes the investigation's error, so that an error of the call is always a transport failure.
 type forwardedResponse struct {
-	Result   []byte       `cbor:"1,keyasint,omitempty"` // JSON, followed by the trailer of dispatch.Statistics.
-	Error    *model.Error `cbor:"2,keyasint,omitempty"`
-	Timeline timeline     `cbor:"3,keyasint"`
+	Result   []byte             `cbor:"1,keyasint,omitempty"` // JSON, followed by the trailer of dispatch.Statistics.
+	Error    *model.Error       `cbor:"2,keyasint,omitempty"`
+	Timeline steptimer.Timeline `cbor:"3,keyasint"`
 }
 
 // Investigate runs an investigation, stores it durably, and returns the JSON of its Result.
@@ -103,8 +104,8 @@ func (s *Service) callCoordinator(
 	case response.Error != nil:
 		return nil, response.Error
 	}
-	addTimeline(ctx, response.Timeline)
-	endStep(ctx, "forward")
+	steptimer.AddTimeline(ctx, response.Timeline)
+	steptimer.EndStep(ctx, "forward")
 	return dispatch.GetStatistics(ctx).MergeTrailer(response.Result)
 }
 
@@ -117,10 +118,10 @@ func (s *Service) handleForwardedRequest(ctx context.Context, forwarded forwarde
 	}
 	statistics := &dispatch.Statistics{}
 	ctx = dispatch.WithStatistics(auth.WithKeyID(ctx, forwarded.KeyID), statistics)
-	ctx, timer := WithStepTimer(ctx)
+	ctx, timer := steptimer.Start(ctx)
 	result, err := s.coordinateInvestigation(ctx, forwarded.Tenant, request, time.Now().Add(-forwarded.Age))
 	if err != nil {
 		return forwardedResponse{Error: model.AsError(err)}, nil
 	}
-	return forwardedResponse{Result: statistics.AppendTrailer(slices.Clip(result)), Timeline: timer.getTimeline()}, nil
+	return forwardedResponse{Result: statistics.AppendTrailer(slices.Clip(result)), Timeline: timer.GetTimeline()}, nil
 }

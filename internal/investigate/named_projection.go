@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/named"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 )
 
 // linkNamedSymptom adds each change of the request's symptom to the episode that covers it, and ranks that first. Any
@@ -17,7 +18,7 @@ func (p *projection) linkNamedSymptom(ctx context.Context) (searchReason, error)
 	if p.request.Symptom.IsZero() {
 		return "", nil
 	}
-	defer endStep(ctx, "named")
+	defer steptimer.EndStep(ctx, "named")
 	changes, isDecided, err := p.findNamedChanges(ctx)
 	if err != nil || !isDecided && !p.replacesSearch() {
 		return reasonNamedSymptom, err

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -66,7 +67,7 @@ func (r reader) projectRequest(ctx context.Context, request Request) (*report.Re
 	if reason, err := p.linkNamedSymptom(ctx); reason != "" || err != nil {
 		return nil, reason, err
 	}
-	defer endStep(ctx, "project")
+	defer steptimer.EndStep(ctx, "project")
 	result, reason, err := p.measureEpisodes(ctx)
 	if result != nil && p.hasUnconfirmedNamedSymptom(result) && !p.replacesSearch() {
 		return nil, reasonNamedSymptom, nil
@@ -223,14 +224,14 @@ func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searc
 	plans := p.planEpisodes()
 	var further furtherCauses
 	var newest newestChange
-	err := admission.CallAll(ctx, timeRead("project_coverage", p.projectCoverage),
-		timeRead("project_newest", func(ctx context.Context) (err error) {
+	err := admission.CallAll(ctx, steptimer.TimeRead("project_coverage", p.projectCoverage),
+		steptimer.TimeRead("project_newest", func(ctx context.Context) (err error) {
 			newest, err = p.checkNewestCells(ctx)
 			return err
 		}),
-		timeRead("project_evidence", func(ctx context.Context) error { return p.readConfirmedEvidence(ctx, plans) }),
-		timeRead("project_health", p.measureScopeHealth),
-		timeRead("project_suspects", func(ctx context.Context) (err error) {
+		steptimer.TimeRead("project_evidence", func(ctx context.Context) error { return p.readConfirmedEvidence(ctx, plans) }),
+		steptimer.TimeRead("project_health", p.measureScopeHealth),
+		steptimer.TimeRead("project_suspects", func(ctx context.Context) (err error) {
 			further, err = p.searchSuspects(ctx)
 			return err
 		}))

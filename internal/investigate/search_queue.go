@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -195,7 +196,7 @@ func (t *searchTurn) wait(ctx context.Context, stage searchStage) error {
 			t.err = errSuperseded
 		}
 		if stage != stageEntry || wait >= turnPollInterval {
-			addStep(ctx, "limit", wait)
+			steptimer.AddStep(ctx, "limit", wait)
 		}
 	}
 	return t.err

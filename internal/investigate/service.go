@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/ingest"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/investigate/resultstore"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rpc"
 )
@@ -79,7 +80,7 @@ func NewService(options ServiceOptions) *Service {
 	}
 	service := &Service{
 		Engine: options.Engine, snapshots: options.Snapshots, nodeName: options.NodeName,
-		stepDurations: newStepDurations(options.Registerer),
+		stepDurations: steptimer.NewStepDurations(options.Registerer),
 		coordinators:  options.Coordinators,
 		Results: &resultstore.Store{
 			Snapshots: options.Snapshots, Queries: options.Engine.Queries, Write: options.Write, Clock: options.Clock,
@@ -115,14 +116,14 @@ func (s *Service) coordinateInvestigation(
 	defer s.running.Release(tenant, 1)
 	ctx, admittedRequest := admission.Start(ctx, admission.Investigation, tenant)
 	defer admittedRequest.Finish()
-	ctx, endAttempt := s.startAttempt(ctx)
+	ctx, endAttempt := steptimer.StartAttempt(ctx, s.nodeName, s.stepDurations)
 	defer endAttempt()
 	if maxWait, _ := parseDuration("", request.MaxWait); maxWait > 0 && request.Snapshot == "" {
 		waitContext, cancel := context.WithTimeout(ctx, min(maxWait, maxWaitLimit))
 		defer cancel()
 		s.waitForCoverage(waitContext, tenant, request)
 		receivedAt = time.Now()
-		endStep(ctx, "wait")
+		steptimer.EndStep(ctx, "wait")
 	}
 	ctx, releaseEntry, err := s.searches.admitRequest(ctx, tenant, request.Service, receivedAt)
 	if err != nil {
@@ -143,12 +144,12 @@ func (s *Service) coordinateInvestigation(
 				s.releasePin(ctx, tenant, ownPinID)
 			}
 			ownPinID, err = s.runUnderSnapshot(ctx, tenant, request.Snapshot, func(ctx context.Context, snapshot catalog.Snapshot) (err error) {
-				endStep(ctx, "pin")
+				steptimer.EndStep(ctx, "pin")
 				startTime = time.Now()
 				ctx, endTurn := s.searches.startTurn(ctx, tenant, request.Service, s.watchRecords(snapshot, request, attempt))
 				defer endTurn()
 				if result, err = s.Analyze(ctx, snapshot, request); err == nil {
-					endStep(ctx, "report")
+					steptimer.EndStep(ctx, "report")
 				}
 				return err
 			})
@@ -158,9 +159,9 @@ func (s *Service) coordinateInvestigation(
 	if err != nil {
 		return nil, err
 	}
-	endStep(ctx, "pin") // The part of its commit that the analysis has not overlapped.
+	steptimer.EndStep(ctx, "pin") // The part of its commit that the analysis has not overlapped.
 	encodedMessage, err = s.storeResult(ctx, tenant, result, cmp.Or(ownPinID, result.Snapshot), receivedAt)
-	endStep(ctx, "store")
+	steptimer.EndStep(ctx, "store")
 	s.durations.WithLabelValues(result.Verdict).Observe(time.Since(startTime).Seconds())
 	return encodedMessage, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func (p *projection) searchSuspects(ctx context.Context) (further furtherCauses,
 	err = admission.ForEach(ctx, len(searches), len(searches), func(ctx context.Context, index int) (err error) {
 		request := p.request
 		request.Service, request.Alerts = suspects[index].Service, nil
-		ctx, _ = WithStepTimer(ctx) // Its steps are concurrent with those of the projection.
+		ctx, _ = steptimer.Start(ctx) // Its steps are concurrent with those of the projection.
 		searches[index], err = p.searchRequest(ctx, request, followUp{})
 		return err
 	})

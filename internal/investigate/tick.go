@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
@@ -50,7 +51,7 @@ func (r reader) analyzeFleet(ctx context.Context, previous *analysis.Record, may
 	if err != nil {
 		return nil, err
 	}
-	endStep(ctx, "coverage")
+	steptimer.EndStep(ctx, "coverage")
 	analyzeThrough := func(ctx context.Context, endNanos int64) (*analysis.Content, error) {
 		return r.analyzeWindow(ctx, previous, endNanos, mayContinue)
 	}
@@ -81,7 +82,7 @@ func (r reader) analyzeFleet(ctx context.Context, previous *analysis.Record, may
 		return err
 	})
 	if errors.Is(err, errLaterEnd) || err == nil && !isSpeculative && !isRepeated {
-		endStep(ctx, "newest")
+		steptimer.EndStep(ctx, "newest")
 		return analyzeThrough(ctx, max(end, change.times.End))
 	}
 	return content, err
@@ -170,10 +171,10 @@ func (r reader) retestEpisodes(
 	ctx context.Context, previous *analysis.Record, missing []*analysis.Episode, endNanos int64,
 ) ([]*analysis.Content, error) {
 	const maxRetestCount = 8
-	defer endStep(ctx, "retest")
+	defer steptimer.EndStep(ctx, "retest")
 	retests := make([]*analysis.Content, min(len(missing), maxRetestCount))
 	err := admission.ForEach(ctx, len(retests), len(retests), func(ctx context.Context, index int) error {
-		ctx, _ = WithStepTimer(ctx) // The retests are concurrent.
+		ctx, _ = steptimer.Start(ctx) // The retests are concurrent.
 		request := Request{Service: missing[index].Diagnosis.GetSymptom().Service}
 		found, err := r.searchCauses(ctx, request, followUp{tickNanos: endNanos, previous: previous})
 		if err == nil && found.stage != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/investigate/resultstore"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query/dispatch"
 )
@@ -48,7 +49,7 @@ func (h handlers) createInvestigation(writer http.ResponseWriter, request *http.
 		return err
 	}
 	startTime, statistics := time.Now(), &dispatch.Statistics{}
-	ctx, timer := investigate.WithStepTimer(dispatch.WithStatistics(request.Context(), statistics))
+	ctx, timer := steptimer.Start(dispatch.WithStatistics(request.Context(), statistics))
 	content, err := h.service.Investigate(ctx, api.GetTenant(request), body)
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/analysisstore"
+	"github.com/epochstore/epochstore/internal/investigate/steptimer"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -179,7 +180,7 @@ func (a *Analyzer) publishRecord(
 	ctx context.Context, snapshot catalog.Snapshot, onAnalyzed func(record, previous *analysis.Record),
 ) error {
 	startTime := time.Now()
-	ctx, timer := investigate.WithStepTimer(ctx)
+	ctx, timer := steptimer.Start(ctx)
 	previous, _, err := a.Store.LoadPrevious(ctx, snapshot)
 	if err != nil { // A lost record must not stop all later ones.
 		a.Logger.Warn("the previous analysis is unreadable", "tenant", snapshot.Tenant, "error", err)

@@ -1,4 +1,4 @@
-package investigate
+package steptimer
 
 import (
 	"testing"
@@ -6,20 +6,19 @@ import (
 	"time"
 )
 
-func TestStepTimerChargesForwardingOnlyWithTheTimeOutsideTheCoordinator(t *testing.T) {
+func TestTimerChargesForwardingOnlyWithTheTimeOutsideTheCoordinator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, timer := WithStepTimer(t.Context())
+		ctx, timer := Start(t.Context())
 		time.Sleep(2 * time.Millisecond)
-		service := &Service{nodeName: "node-7", stepDurations: newStepDurations(nil)}
-		remoteContext, endAttempt := service.startAttempt(ctx)
+		remoteContext, endAttempt := StartAttempt(ctx, "node-7", NewStepDurations(nil))
 		time.Sleep(30 * time.Millisecond)
-		endStep(remoteContext, "pin")
-		setMethod(remoteContext, "projection")
+		EndStep(remoteContext, "pin")
+		SetMethod(remoteContext, "projection")
 		time.Sleep(5 * time.Millisecond)
-		endStep(remoteContext, "store")
+		EndStep(remoteContext, "store")
 		endAttempt()
 		time.Sleep(time.Millisecond)
-		endStep(ctx, "forward")
+		EndStep(ctx, "forward")
 		const expected = `node;desc="node-7", method;desc=projection, ` +
 			`pin;dur=30.000, store;dur=5.000, forward;dur=3.000`
 		if actual := timer.FormatServerTiming(); actual != expected {
