@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/component"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -76,7 +77,7 @@ type recordSource struct {
 }
 
 func (s recordSource) listFilters() []query.Filter {
-	return []query.Filter{filterIn("service", s.services), s.filter}
+	return []query.Filter{report.FilterIn("service", s.services), s.filter}
 }
 
 // findSources returns the records of signal that describe c. In services with too many records to search all
@@ -100,7 +101,7 @@ func (s *signReader) findSources(ctx context.Context, c component.Component, sig
 		return sources, nil
 	}
 	rows, err := s.queryOwner(ctx, s.snapshot.Tenant, setTimes(query.Request{
-		Signal: signal, Filter: []query.Filter{filterIn("service", small)}, GroupBy: []string{"resource.*", "attr.*"},
+		Signal: signal, Filter: []query.Filter{report.FilterIn("service", small)}, GroupBy: []string{"resource.*", "attr.*"},
 		Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: query.MaxLimit,
 	}, s.messageWindows.Current))
 	if err != nil {
@@ -118,7 +119,7 @@ func (s *signReader) findSources(ctx context.Context, c component.Component, sig
 }
 
 func selectService(service string) recordSource {
-	return recordSource{[]string{service}, filterIn("service", []string{service})}
+	return recordSource{[]string{service}, report.FilterIn("service", []string{service})}
 }
 
 // readSigns finds the records of c, and returns what has changed in them.

@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup"
@@ -228,7 +229,7 @@ func (r reader) findCalls(ctx context.Context, task callsTask) (cbor.RawMessage,
 		}
 		key := readKey{xxh3.Hash128(wire.Marshal([]any{traceIDs, times})), [2]rowsID{rows}}
 		calls[index], err = r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
-			blocks, err := r.scanSpans(ctx, times, []query.Filter{filterIn("trace_id", traceIDs)})
+			blocks, err := r.scanSpans(ctx, times, []query.Filter{report.FilterIn("trace_id", traceIDs)})
 			return (&callgraph.Sample{Current: callgraph.JoinSpans(blocks, times)}).ListCalls(), err
 		})
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/detect/metrics"
+	"github.com/epochstore/epochstore/internal/investigate/unfold"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -115,7 +116,7 @@ func (r reader) examineDetails(ctx context.Context, task servicesTask) ([]findin
 	}
 	var scannedIndexes []int
 	for index, findings := range services {
-		if len(findings.Folded) > 0 || findings.HasNewSeries || findings.HasMixedLimits || hasResourceAtLimit(findings) {
+		if unfold.IsNeeded(findings) {
 			scannedIndexes = append(scannedIndexes, index)
 		}
 	}
@@ -149,16 +150,17 @@ func (r reader) findDetails(timeline *changepoint.Timeline, task servicesTask, r
 func (r reader) examineWithRows(
 	ctx context.Context, timeline *changepoint.Timeline, task servicesTask, first *detect.Findings,
 ) (*detect.Findings, error) {
-	rollups, err := r.readUnfolded(ctx, task.buildRequest(detailTables&^task.Omitted[first.Service]), timeline, first)
+	rows := unfold.Reader{Queries: r.Queries, Rollups: r.Rollups, Snapshot: r.snapshot, QueryOwner: r.queryOwner}
+	rollups, err := rows.ReadMembers(ctx, task.buildRequest(detailTables&^task.Omitted[first.Service]), timeline, first)
 	if err != nil {
 		return nil, err
 	}
 	rollups = task.Layout.HiddenSignals.hideRecords(rollups)
-	firstPoints, err := r.addFirstPoints(ctx, timeline, rollups)
+	firstPoints, err := rows.AddFirstPoints(ctx, timeline, rollups)
 	if err != nil {
 		return nil, err
 	}
-	owners, err := r.pairLimits(ctx, timeline, rollups, first)
+	owners, err := rows.PairLimits(ctx, timeline, rollups, first)
 	if err != nil {
 		return nil, err
 	}

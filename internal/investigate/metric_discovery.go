@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/breakdown"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/semconv"
@@ -69,7 +70,7 @@ func (r reader) discoverMetrics(
 	err := admission.ForEach(ctx, len(fields), len(fields), func(ctx context.Context, index int) (err error) {
 		series[index], err = seriesRead.reduceOnOwner(ctx, r, services[0], setTimes(query.Request{
 			Signal: model.Metrics, GroupBy: []string{"service", "name", "type", "labels", "process"},
-			Filter:     []query.Filter{filterIn("service", services), {Field: fields[index], Op: query.OpRegex, Value: pattern.String()}},
+			Filter:     []query.Filter{report.FilterIn("service", services), {Field: fields[index], Op: query.OpRegex, Value: pattern.String()}},
 			Aggregates: []query.Aggregate{{Op: query.OpCount}}, Limit: 5000,
 		}, times), struct{}{})
 		return err

@@ -191,7 +191,7 @@ func (a *scopeReader) rankNamedServices(ctx context.Context, services []string) 
 		request.Filter = append(request.Filter, report.FilterEqual("name", symptom.Metric))
 	}
 	if len(services) <= maxDetailedServices {
-		request.Filter = append(request.Filter, filterIn("service", services))
+		request.Filter = append(request.Filter, report.FilterIn("service", services))
 	}
 	// With whole cells, a query.CountIndex leaves no edge to scan.
 	rows, err := a.queryRows(ctx, request, detailPrecision.layOutCells(a.windows).getWindows().current)
@@ -343,7 +343,7 @@ func (a *scopeReader) newShareReader(
 
 func (s shareReader) buildRequest(services []string, read shareRead) *query.Request {
 	request := setTimes(s.counts, read.grid.GetTimes())
-	request.Filter = []query.Filter{filterIn("service", services)}
+	request.Filter = []query.Filter{report.FilterIn("service", services)}
 	request.Step = time.Duration(read.grid.StepNanos).String()
 	return &request
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/block"
 	"github.com/epochstore/epochstore/internal/investigate/named"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup"
@@ -102,7 +103,7 @@ func (s namedScan) countMatches(ctx context.Context, layout cellLayout) (map[str
 	}
 	request := query.Request{
 		Signal: getNamedSignal(s.request.Symptom), GroupBy: []string{"service"}, Limit: query.MaxLimit,
-		Filter:     append(slices.Clip(s.request.Symptom.Filter), filterIn("service", services)),
+		Filter:     append(slices.Clip(s.request.Symptom.Filter), report.FilterIn("service", services)),
 		Aggregates: []query.Aggregate{{Op: query.OpCount}},
 	}
 	if request.Signal == model.Logs {
@@ -153,7 +154,7 @@ func (s namedScan) screenTemplates(ctx context.Context, templates []string, curr
 	if len(templates) == 0 || len(templates) > maxTemplateCount {
 		return nil
 	}
-	proxy := client.NamedSymptom{Signal: client.Logs, Filter: []query.Filter{filterIn(block.ColumnTemplate, templates)}}
+	proxy := client.NamedSymptom{Signal: client.Logs, Filter: []query.Filter{report.FilterIn(block.ColumnTemplate, templates)}}
 	proxyScreens, err := s.screenRollups(ctx, proxy, slices.Sorted(maps.Keys(currentCounts)))
 	for _, proxyScreen := range proxyScreens {
 		screen := s.screens[proxyScreen.Service]

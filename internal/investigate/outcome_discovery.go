@@ -123,7 +123,7 @@ func (r reader) probeOutcomes(ctx context.Context, task outcomeProbeTask) (cbor.
 	key := readKey{xxh3.Hash128(wire.Marshal(task)), [2]rowsID{id}}
 	return r.getEncodedResult(ctx, key, func(ctx context.Context) (any, error) {
 		rows, err := r.scanFirstRows(ctx, query.ScanRequest{
-			Signal: task.Signal, Times: task.Times, Filter: []query.Filter{filterIn("service", task.Services)},
+			Signal: task.Signal, Times: task.Times, Filter: []query.Filter{report.FilterIn("service", task.Services)},
 			Limit: outcomeProbeSize,
 		}, false)
 		recordsByService, badCounts := map[string][]breakdown.Record{}, map[string]float64{}

@@ -330,7 +330,7 @@ func selectProducers(consumers []*callgraph.Span, delayNanos int64) (filters []q
 		traceIDs = append(traceIDs, span.GetProducer().TraceID)
 		times = times.Union(model.TimeRange{Start: span.EndNanos - delayNanos, End: span.EndNanos + second})
 	}
-	return []query.Filter{report.FilterEqual("kind", "producer"), filterIn("trace_id", traceIDs)}, times
+	return []query.Filter{report.FilterEqual("kind", "producer"), report.FilterIn("trace_id", traceIDs)}, times
 }
 
 // findProducerServices searches all services for the producers of the first of consumers.
@@ -361,7 +361,7 @@ func (r reader) joinProducers(
 ) (deliveries []localize.Delivery, _ error) {
 	filters, times := selectProducers(consumers, delayNanos)
 	if len(services) > 0 {
-		filters = append(filters, filterIn("service", services))
+		filters = append(filters, report.FilterIn("service", services))
 	}
 	consumerRows, consumerErr := r.identifyRows(ctx, model.Traces,
 		selection.Services, selection.Times)

@@ -143,7 +143,7 @@ func (r reader) findFirstBuckets(
 	if len(templates) == 0 {
 		return nil, nil
 	}
-	counts.Filter, counts.Step = append(slices.Clip(counts.Filter), filterIn("template", templates)), time.Duration(summary.BucketNanos).String()
+	counts.Filter, counts.Step = append(slices.Clip(counts.Filter), report.FilterIn("template", templates)), time.Duration(summary.BucketNanos).String()
 	steps, err := r.queryOwner(ctx, service, counts)
 	buckets := map[any]model.TimeRange{}
 	for _, row := range slices.Concat(steps...) {

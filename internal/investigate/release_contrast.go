@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/explain"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
+	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
@@ -79,7 +80,7 @@ func (a *screenStage) listTraceServices(ctx context.Context, incident *explain.I
 		var rows [][]query.Row
 		rows, err = a.queryOwner(ctx, incident.Service, setTimes(query.Request{
 			Signal: model.Traces, GroupBy: []string{"service"}, Aggregates: []query.Aggregate{{Op: query.OpCount}},
-			Filter: []query.Filter{filterIn("trace_id", []string{example.GetTraceID(), example.GetProducer().TraceID})},
+			Filter: []query.Filter{report.FilterIn("trace_id", []string{example.GetTraceID(), example.GetProducer().TraceID})},
 			Limit:  maxServiceCount,
 		}, model.TimeRange{Start: example.EndNanos - marginNanos, End: example.EndNanos + marginNanos}))
 		for _, row := range slices.Concat(rows...) {

@@ -101,7 +101,7 @@ func (r reader) readSpans(
 		if share < 1 {
 			filters = append(filters, query.Filter{Field: "trace_id", Op: query.OpSample, Value: share})
 		}
-		return append(filters, filterIn("service", selection.Services))
+		return append(filters, report.FilterIn("service", selection.Services))
 	}
 	scans := [][]query.Filter{listFilters(selection.Share)}
 	if selection.Host != "" {
@@ -129,10 +129,6 @@ func (r reader) readSpans(
 		return nil
 	})
 	return spans, sizeBytes, err
-}
-
-func filterIn(field string, values []string) query.Filter {
-	return query.Filter{Field: field, Op: query.OpIn, Value: values}
 }
 
 func (r reader) scanSpans(

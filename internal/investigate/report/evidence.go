@@ -96,6 +96,11 @@ func FilterEqual(field string, value any) query.Filter {
 	return query.Filter{Field: field, Op: query.OpEqual, Value: value}
 }
 
+// FilterIn returns the filter that field has one of values.
+func FilterIn(field string, values []string) query.Filter {
+	return query.Filter{Field: field, Op: query.OpIn, Value: values}
+}
+
 var countRows = query.Aggregate{Op: query.OpCount}
 
 func (p *CausePlan) addQuery(text string, times model.TimeRange, request query.Request) *Query {

@@ -1,4 +1,4 @@
-package investigate
+package unfold
 
 import (
 	"context"
@@ -10,9 +10,9 @@ import (
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
-// addFirstPoints adds to rollups the first values of its metrics.ListNewSeries, which only the rows have, and returns
+// AddFirstPoints adds to rollups the first values of its metrics.ListNewSeries, which only the rows have, and returns
 // them.
-func (r reader) addFirstPoints(
+func (r Reader) AddFirstPoints(
 	ctx context.Context, timeline *changepoint.Timeline, rollups *summary.Summary,
 ) (points []detect.FirstPoint, _ error) {
 	for _, series := range metrics.ListNewSeries(timeline, rollups.HealthMetrics) {
@@ -23,7 +23,7 @@ func (r reader) addFirstPoints(
 			symptom.Labels = append(symptom.Labels, detect.Label{Key: label.Key, Value: label.Value})
 		}
 		window := report.MetricQuery{Symptom: symptom, Times: timeline.Cells[series.Cell]}
-		rows, err := r.queryOwner(ctx, rollups.Service, window.BuildInstanceRequest())
+		rows, err := r.QueryOwner(ctx, rollups.Service, window.BuildInstanceRequest())
 		if err != nil {
 			return nil, err
 		}

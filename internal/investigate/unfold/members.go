@@ -1,4 +1,4 @@
-package investigate
+package unfold
 
 import (
 	"cmp"
@@ -26,7 +26,7 @@ const (
 	// unfoldedKeyCount is the number of members of an overflow series that are restored for each kind of degradation.
 	unfoldedKeyCount = 16
 	// maxRankingNanos limits each window whose rows rank those members.
-	maxRankingNanos = 15 * minute
+	maxRankingNanos = int64(15 * time.Minute)
 	// maxOutlierRowCount limits the rows of each window of selectOutliers.
 	maxOutlierRowCount = 2_000_000
 	// rankingBucketCount bounds the memory of that ranking. Members that share a bucket are ranked together.
@@ -50,20 +50,20 @@ func (t *memberTotals) addRecord(record *summary.SpanCell) {
 
 // unfolding reads the members of the overflow series of one table from the rows of a service.
 type unfolding struct {
-	reader
+	Reader
 	service  string
 	table    summary.Tables
 	timeline *changepoint.Timeline
 	rowRate  float64 // Per second, of the signal of table.
 }
 
-// readUnfolded returns the rollups of the service of findings, and adds the members that have changed most in each
+// ReadMembers returns the rollups of the service of findings, and adds the members that have changed most in each
 // overflow series.
-func (r reader) readUnfolded(
+func (r Reader) ReadMembers(
 	ctx context.Context, request rollup.Request, timeline *changepoint.Timeline, findings *detect.Findings,
 ) (*summary.Summary, error) {
 	request.Services, request.IsCached = []string{findings.Service}, false
-	summaries, err := r.Rollups.Read(ctx, r.snapshot, request)
+	summaries, err := r.Rollups.Read(ctx, r.Snapshot, request)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func (u *unfolding) scanMembers(
 		request.Signal, request.Columns = model.Logs, []string{block.ColumnTemplate}
 		request.Filter = append(request.Filter, report.FilterRecords(&detect.Symptom{})...)
 	}
-	return u.Queries.Scan(ctx, u.snapshot, request, func(rows *block.Block) error {
+	return u.Queries.Scan(ctx, u.Snapshot, request, func(rows *block.Block) error {
 		if u.table == summary.Templates {
 			templates := rows.FindColumn(block.ColumnTemplate, block.String)
 			for row, timeNanos := range rows.GetTimes() {
@@ -221,7 +221,7 @@ func (u *unfolding) selectOutliers(ctx context.Context, earlyCells changepoint.I
 	}
 	current := u.timeline.GetCurrent()
 	lengthNanos := min(int64(u.timeline.GetDuration(earlyCells)), int64(u.timeline.GetDuration(current)),
-		maxRankingNanos, int64(maxOutlierRowCount/max(u.rowRate, 1))*second)
+		maxRankingNanos, int64(maxOutlierRowCount/max(u.rowRate, 1))*int64(time.Second))
 	buckets, _, err := u.sumMembers(ctx, [...]changepoint.Interval{earlyCells, current}, lengthNanos)
 	for kind := range 3 {
 		scores, threshold := map[memberKey]float64{}, minZ
@@ -276,7 +276,7 @@ func (u *unfolding) readCells(ctx context.Context, keys []memberKey) (map[member
 	fields := map[summary.Tables]string{
 		summary.Operations: "name", summary.Instances: "host", summary.Templates: "template",
 	}
-	filters := []query.Filter{filterIn(fields[u.table], names)}
+	filters := []query.Filter{report.FilterIn(fields[u.table], names)}
 	isMasked := func(name string) bool { return strings.Contains(name, summary.NameMask) }
 	if u.table == summary.Operations && slices.ContainsFunc(names, isMasked) {
 		filters = nil

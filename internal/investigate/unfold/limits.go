@@ -1,4 +1,4 @@
-package investigate
+package unfold
 
 import (
 	"cmp"
@@ -25,9 +25,9 @@ func hasResourceAtLimit(findings *detect.Findings) bool {
 	})
 }
 
-// pairLimits replaces the use and the limits in rollups by those of each container, which only the rows have. The current
+// PairLimits replaces the use and the limits in rollups by those of each container, which only the rows have. The current
 // window decides whether the earlier rows are needed.
-func (r reader) pairLimits(
+func (r Reader) PairLimits(
 	ctx context.Context, timeline *changepoint.Timeline, rollups *summary.Summary, findings *detect.Findings,
 ) (metrics.LimitOwners, error) {
 	indexes, cells := metrics.ListLimitedMetrics(timeline, rollups.HealthMetrics), metrics.InstanceCells{}
@@ -65,7 +65,7 @@ type counterPoint struct {
 }
 
 // readInstanceCells adds to cells the points in interval of the health metrics of rollups at indexes.
-func (r reader) readInstanceCells(
+func (r Reader) readInstanceCells(
 	ctx context.Context, timeline *changepoint.Timeline, interval changepoint.Interval, rollups *summary.Summary,
 	indexes []int, cells metrics.InstanceCells,
 ) error {
@@ -86,9 +86,9 @@ func (r reader) readInstanceCells(
 		return &cells[instance][timeline.FindCell(interval, timeNanos)]
 	}
 	pointsByStream := map[counterStream][]counterPoint{}
-	err := r.Queries.Scan(ctx, r.snapshot, query.ScanRequest{
+	err := r.Queries.Scan(ctx, r.Snapshot, query.ScanRequest{
 		Signal: model.Metrics, Times: model.TimeRange{Start: times.Start - summary.LookbackNanos, End: times.End},
-		Filter:  []query.Filter{report.FilterEqual("service", rollups.Service), filterIn("name", names)},
+		Filter:  []query.Filter{report.FilterEqual("service", rollups.Service), report.FilterIn("name", names)},
 		Columns: []string{block.ColumnValue, block.ColumnStartTime, block.ColumnFlags},
 	}, func(rows *block.Block) error {
 		origins, series := rows.FindColumn(block.ColumnOrigin, block.Bytes), rows.FindColumn(block.ColumnSeries, block.Bytes)
