@@ -93,12 +93,14 @@ func (r *Record) CanBeNew(timeline *changepoint.Timeline, symptom *detect.Sympto
 		return false
 	}
 	searched := r.GetService(symptom.Service)
-	if searched == nil {
+	switch {
+	case searched == nil:
 		return true
-	} else if symptom.Evidence < detect.ClearEvidence && !symptom.IsEscalation && r.isDegraded(symptom.Service) {
+	case !r.isDegraded(symptom.Service):
+	case symptom.Evidence < detect.ClearEvidence && !symptom.IsEscalation:
 		return false // The weaker signs of a fault appear one by one.
-	} else if !searched.HasDetails && r.isDegraded(symptom.Service) && !symptom.IsOwn && !localize.IsLocal(symptom) &&
-		timeline.Cells[symptom.Cells.First].Start < r.SearchedNanos-summary.BucketNanos {
+	case !searched.HasDetails && !symptom.IsOwn && !localize.IsLocal(symptom) &&
+		timeline.Cells[symptom.Cells.First].Start < r.SearchedNanos-summary.BucketNanos:
 		return false // The search has left this victim to others with the same origin, and would again.
 	}
 	knownSymptoms := searched.Symptoms
