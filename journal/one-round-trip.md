@@ -43,6 +43,36 @@ the suite redraws a fault with under 25 affected requests, which hid the loss. A
 
 The thresholds were read from those same cases. So a few requests in each round still sample spans on every node, and they can decide its p99.
 
+## Measurements
+
+On one idle machine of 32 cores, ce2f2be7 (0.6.0) and 7fadb2e8 ran three times each, alternately. **The difference includes all changes between them, not only these.**
+
+```
+bench investigations --nodes 5 --seed 5902 --scale 0.01 --services 640 --window 3m --warmup 15s \
+  --baseline-ages 1h --cases first,own,default,cold --repeats 2 --round-interval 2s
+```
+
+| Case | CPU-s beyond ingest, before | After | Ratio | p99 in ms, before | After |
+|---|---|---|---|---|---|
+| `first` | 24.5 to 30.0 | 3.9 to 5.0 | 0.15 | 1,781 to 2,262 | 326 to 342 |
+| `own` | 14.9 to 22.2 | 1.9 to 2.9 | 0.13 | 1,131 to 1,638 | 159 to 210 |
+| `default` | 7.5 to 19.2 | 1.3 to 2.4 | 0.17 | 680 to 1,637 | 95 to 223 |
+| `cold` | 30.3 to 68.2 | 2.9 to 6.0 | 0.095 | 2,314 to 3,135 | 227 to 460 |
+
+**Only `cold` meets the target ratio of 0.1.** Both builds mostly miss one small incident in fleet-wide requests, about 40 wrong answers in a round.
+With 4,000 sparse services, one unpaired run on a busy machine took about 17 CPU-s in `first`, 5 to 12 in `own` and 4 in `default`.
+
+On 24 nodes, 0486c840 had a p99 of 2.5 s in `first`, 1.0 to 1.2 s in `own`, 0.7 to 0.8 s in `default` and 1.5 to 1.6 s in `cold`.
+Most of that tail was scoped searches for faults that the record lacked. These costs remained in projections:
+
+| Cost | Measured | Untested idea |
+|---|---|---|
+| Totals of a fleet-wide request | 1.1 to 1.3 s in `cold`, on every owner | In local profiles, `slotTable.find` of the parse cache is half of the rollups' decoding. Probe a preferred way first. |
+| Searches of suspects | 21 in about 2,800 requests, about 1.1 s each. None gave another cause. | Treat a caller of an episode's member with a smaller rise of the same kind as explained. |
+| Evidence with a separator, metrics and examples | 0.4 to 1.4 s in `first` and `cold`, on all nodes | Delay the hedge of a scan that no cache or index answers. |
+| Rebuilding the coverage | 0.26 to 0.9 s in `cold` | None |
+| Hedges | About a quarter of the calls between nodes | In a wide fan-out, compare with the usual latency only after a third of the calls have finished. |
+
 ## Not built, or removed
 
 | Option | Why not |
