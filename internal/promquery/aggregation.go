@@ -57,7 +57,7 @@ func (e *evaluation) streamAggregation(
 	slices.Sort(a.names)
 	a.names = slices.Compact(a.names)
 	allGroups, err := map[string]*group{}, errUnsupported
-	if e.canUseDigests(expression) {
+	if e.canUseDigests(a, expression) {
 		allGroups, err = e.aggregateWindow(ctx, a, expression)
 	}
 	if errors.Is(err, errUnsupported) {

@@ -7,17 +7,21 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/query"
 	"github.com/epochstore/epochstore/internal/wire"
 )
 
-// canUseDigests reports whether s is the rate or the increase of one window, and has not loaded its samples.
-func (e *evaluation) canUseDigests(s *seriesExpression) bool {
+// canUseDigests reports whether s is a rate or an increase, of one window or at long steps, and has not loaded its
+// samples. The mean of several steps would depend on the order of the series.
+func (e *evaluation) canUseDigests(a *streamedAggregation, s *seriesExpression) bool {
 	if _, isLoaded := e.loaded[s.selector.LabelMatchers[0]]; isLoaded {
 		return false
 	}
-	return s.call != nil && s.steps.count() == 1 && (s.call.Func.Name == "rate" || s.call.Func.Name == "increase") &&
+	return s.call != nil && (s.call.Func.Name == "rate" || s.call.Func.Name == "increase") &&
+		(s.steps.count() == 1 || s.steps.Interval >= e.reader.engine.minCutIntervalMillis && a.operator != parser.AVG) &&
 		len(e.reader.overlay.selectMetrics(s.selector.LabelMatchers)) == 0
 }
 
@@ -29,8 +33,12 @@ func (e *evaluation) aggregateDigests(
 ) (_ []map[string]*group, err error) {
 	defer admission.RecoverPanic(&err)
 	startMillis, endMillis := e.findLoadedRange(expression.call, expression.steps)
+	argument, cuts := selectorArgument{Reduction: reduceToDigests}, newDigestCuts(expression)
+	if cuts.IntervalMillis > 0 {
+		argument.Cuts = &cuts
+	}
 	chunks, order, err := e.reader.scanWithMargins(ctx, expression.selector.LabelMatchers, startMillis, endMillis,
-		reduceToDigests, func(requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
+		argument, func(requests []query.ScanRequest) ([]chunk, []hashedChunk, error) {
 			chunks, order, err := e.reader.scanChunks(ctx, requests)
 			for index := 0; index < len(chunks) && err == nil; index++ { // Histograms that share a bucket must meet.
 				order[index].hash -= hashLabels(chunks[index].output.label)
@@ -48,9 +56,9 @@ func (e *evaluation) aggregateDigests(
 	return streamPartitions(ctx, e, expression, len(order), e.reader.engine.countChunkPartitions(len(order)),
 		func(evaluator *seriesEvaluator, first, end int) (map[string]*group, error) {
 			p := digestPartition{
-				groupTable: groupTable{streamedAggregation: a, groups: map[string]*group{}, stepCount: 1},
+				groupTable: groupTable{streamedAggregation: a, groups: map[string]*group{}, stepCount: len(evaluator.results)},
 				evaluator:  evaluator, groupsByKey: map[outputsKey][]*group{},
-				startMillis: startMillis, endMillis: endMillis,
+				startMillis: startMillis, endMillis: endMillis, cuts: cuts,
 			}
 			return p.groups, p.addChunks(chunks, order[findNextHash(order, first):findNextHash(order, end)])
 		})
@@ -63,8 +71,10 @@ type digestPartition struct {
 	groupsByKey map[outputsKey][]*group // By output.
 	segments    []segment
 	values      floatBits
+	millis      []int64 // Of the ends of the selected segments.
+	cuts        digestCuts
 
-	startMillis, endMillis int64 // Of the window, inclusive.
+	startMillis, endMillis int64 // Of all windows, inclusive.
 }
 
 // outputsKey determines the groups of the outputs of a chunk.
@@ -117,7 +127,7 @@ func haveSameSeries(a, b *chunk) bool {
 func (s segment) getReplica() string { return s.source.getReplica() }
 
 // selectSegments returns those of p.segments that have the samples of the preferred replica, in order of time.
-func (p *digestPartition) selectSegments() (selected []segment, sampleCount int, err error) {
+func (p *digestPartition) selectSegments() (selected []segment, err error) {
 	slices.SortFunc(p.segments, func(a, b segment) int {
 		if a.getReplica() != b.getReplica() {
 			return cmp.Compare(a.getReplica(), b.getReplica())
@@ -129,35 +139,39 @@ func (p *digestPartition) selectSegments() (selected []segment, sampleCount int,
 		var times scrapeTimes
 		for index := range segments {
 			current := &segments[index]
-			if index > 0 && current.firstMillis <= segments[index-1].lastMillis {
-				return nil, 0, errUnsupported
+			if index > 0 && current.firstMillis <= segments[index-1].lastMillis ||
+				current.lastMillis > p.cuts.findLastMillis(current.firstMillis) {
+				return nil, errUnsupported
 			}
 			if current.sampleCount > 0 {
 				times.addSegment(current, p.startMillis, p.endMillis)
 			}
 		}
 		if hasSeveralStreams(segments) || selected != nil && !preferred.coversRange(times, p.startMillis, p.endMillis) {
-			return nil, 0, errUnsupported
+			return nil, errUnsupported
 		}
 		if selected == nil {
 			selected, preferred = segments, times
 		}
 	}
-	selected = slices.DeleteFunc(selected, func(s segment) bool { return s.sampleCount == 0 || s.source.isMargin })
-	for _, current := range selected {
-		sampleCount += current.sampleCount
-	}
-	return selected, sampleCount, nil
+	return slices.DeleteFunc(selected, func(s segment) bool { return s.sampleCount == 0 || s.source.isMargin }), nil
 }
 
-// addRates adds the rate of each output of p.segments to its element of groups.
+// addRates adds the rates of each output of p.segments to its element of groups.
 func (p *digestPartition) addRates(groups []*group) error {
-	segments, sampleCount, err := p.selectSegments()
-	if sampleCount < 2 {
+	segments, err := p.selectSegments()
+	if len(segments) == 0 {
 		return err
 	}
-	divisor, lastMillis := p.evaluator.rateDivisor, segments[len(segments)-1].lastMillis
-	times := p.evaluator.windows.extrapolate(0, segments[0].firstMillis, lastMillis, sampleCount, divisor)
+	windows, ordinal := &p.evaluator.windows, 0
+	p.millis, windows.ordinals = p.millis[:0], windows.ordinals[:0]
+	for _, current := range segments {
+		p.millis, windows.ordinals = append(p.millis, current.firstMillis), append(windows.ordinals, ordinal)
+		if ordinal += current.sampleCount; current.sampleCount > 1 {
+			p.millis, windows.ordinals = append(p.millis, current.lastMillis), append(windows.ordinals, ordinal-1)
+		}
+	}
+	windows.findWindows(p.millis)
 	for position, destination := range groups {
 		values := p.values[:0]
 		for index := range segments {
@@ -167,7 +181,8 @@ func (p *digestPartition) addRates(groups []*group) error {
 			}
 		}
 		p.values = values
-		p.addResults(destination, []float64{times.computeRate(values, true, divisor)})
+		windows.computeRates(p.evaluator.results, values, p.evaluator.rateDivisor)
+		p.addResults(destination, p.evaluator.results)
 	}
 	p.evaluator.addCounterInfo()
 	return nil

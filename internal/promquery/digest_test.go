@@ -111,7 +111,7 @@ func TestDigestsGiveTheResultsOfSamples(t *testing.T) {
 			}
 			engines, neededSamples := []*Engine{newTestEngine(newTestStore(rows)), newTestEngine(mergedStore),
 				newTestEngine(mixedStore)}, false
-			for index := range 150 {
+			for index := range 300 {
 				text := fmt.Sprintf([]string{
 					"sum by (instance, le) (rate(latency_bucket[%ds]))", `min(increase(latency_bucket{le!="1"}[%ds]))`,
 					"sum by (instance, code) (increase(sent_total[%ds] offset 7s))", "max(rate(sent_total[%ds]))",
@@ -119,6 +119,10 @@ func TestDigestsGiveTheResultsOfSamples(t *testing.T) {
 				}[index%6], 1+random.IntN(300))
 				timeMillis := random.Int64N(400) * 1000
 				steps := Steps{Start: timeMillis, End: timeMillis}
+				if index >= 150 && index%6 != 4 { // A graph of a mean always reads samples.
+					steps.Interval = 45_000 + random.Int64N(3)*random.Int64N(20)*5000
+					steps.Start -= (1 + random.Int64N(8)) * steps.Interval
+				}
 				expected, _ := evaluateInstant(t, engines[0], text, steps, true)
 				for engineIndex, engine := range engines {
 					actual, hasLoaded := evaluateInstant(t, engine, text, steps, false)

@@ -1,6 +1,8 @@
 package promquery
 
 import (
+	"math"
+
 	"github.com/epochstore/epochstore/internal/block"
 )
 
@@ -24,7 +26,10 @@ func (s *selector) visitDividedRuns(table *block.RunTable, points *pointColumns,
 func appendDividedRun(runs []block.SeriesRun, run block.SeriesRun, times []int64) []block.SeriesRun {
 	const minMeanRowCount, minGapFactor = 16, 4
 	length, remaining, first := len(runs), run, 0
-	for index := 1; index < len(times) && len(times) >= 2*minMeanRowCount; index++ {
+	if len(times) < 2*minMeanRowCount || !hasLongInterval(times, minGapFactor) {
+		return append(runs, run)
+	}
+	for index := 1; index < len(times); index++ {
 		neighbor := index - 1 // The end of the interval to compare with.
 		if neighbor == first {
 			neighbor = min(index+1, len(times)-1)
@@ -41,4 +46,13 @@ func appendDividedRun(runs []block.SeriesRun, run block.SeriesRun, times []int64
 		runs = append(runs, piece)
 	}
 	return append(runs, remaining)
+}
+
+// hasLongInterval is false only if no interval of times exceeds factor times another.
+func hasLongInterval(times []int64, factor int64) bool {
+	previous, minInterval, maxInterval := times[0], int64(math.MaxInt64), int64(0)
+	for _, timeNanos := range times[1:] {
+		minInterval, maxInterval, previous = min(minInterval, timeNanos-previous), max(maxInterval, timeNanos-previous), timeNanos
+	}
+	return maxInterval/factor > minInterval
 }

@@ -60,7 +60,8 @@ func (r *Reader) loadSeries(
 	ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, isSorted bool,
 ) ([]storage.Series, error) {
 	series, err := r.buildSeries(ctx, isSorted, func() ([]chunk, []hashedChunk, error) {
-		return r.scanWithMargins(ctx, matchers, startMillis, endMillis, reduceToSamples, r.newScanner(ctx, reduceToSamples))
+		return r.scanWithMargins(ctx, matchers, startMillis, endMillis, selectorArgument{Reduction: reduceToSamples},
+			r.newScanner(ctx, reduceToSamples))
 	})
 	if err != nil {
 		return nil, storageError{err}

@@ -22,11 +22,11 @@ type chunkScanner func(requests []query.ScanRequest) ([]chunk, []hashedChunk, er
 
 // scanWithMargins returns the chunks of the inclusive range of milliseconds and of its margins, sorted by hash.
 func (r *Reader) scanWithMargins(
-	ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, kind reduction, scan chunkScanner,
+	ctx context.Context, matchers []*labels.Matcher, startMillis, endMillis int64, argument selectorArgument,
+	scan chunkScanner,
 ) ([]chunk, []hashedChunk, error) {
 	newRequests := func(startMillis, endMillis int64) []query.ScanRequest {
-		return r.newScanRequests([][]*labels.Matcher{matchers}, startMillis, endMillis,
-			selectorArgument{Reduction: kind})
+		return r.newScanRequests([][]*labels.Matcher{matchers}, startMillis, endMillis, argument)
 	}
 	chunks, order, err := scan(newRequests(startMillis, endMillis))
 	if err != nil {
@@ -42,7 +42,7 @@ func (r *Reader) scanWithMargins(
 		return chunks, order, nil
 	}
 	startMillis, endMillis = max(startMillis, math.MinInt64/2), min(endMillis, math.MaxInt64/2)
-	if r.compactsChunks && kind == reduceToSamples {
+	if r.compactsChunks && argument.Reduction == reduceToSamples {
 		return r.rescanWithMargins(ctx, chunks, newRequests(startMillis-marginMillis, endMillis+marginMillis),
 			&marginFilter{hashes: hashes, startMillis: startMillis, endMillis: endMillis})
 	}

@@ -54,11 +54,14 @@ func (e *evaluation) aggregateWindow(
 ) (map[string]*group, error) {
 	chargedBytes := e.reader.chargedBytes
 	retainGroups := func(groups map[string]*group) {
-		groupBytes := int64(len(groups) * (bytesPerCell + bytesPerGroup))
+		groupBytes := int64(len(groups) * (int(expression.steps.count())*bytesPerCell + bytesPerGroup))
 		_ = e.reader.reserveBytes(int(chargedBytes + groupBytes - e.reader.chargedBytes)) // It only releases.
 	}
 	var groups map[string]*group
 	partitions, err := e.aggregateDigests(ctx, a, expression)
+	if err != nil && e.reader.streams != nil { // Digests and samples hash the labels of a bucket differently.
+		e.reader.streams.isAmbiguous = true
+	}
 	switch {
 	case err == nil:
 		groups = a.mergePartitions(partitions)

@@ -63,7 +63,8 @@ type Engine struct {
 	ownSlotMutex sync.Mutex
 	usesOwnSlot  map[string]bool // By tenant.
 
-	minPartitionSize int // In series.
+	minPartitionSize     int // In series.
+	minCutIntervalMillis int64
 	// maxSelectedSampleCount bounds one selector. Unlike the packed size of its samples, their number is the same in
 	// every layout of parts, and can be exceeded before the end of a scan.
 	maxSelectedSampleCount int
@@ -80,6 +81,7 @@ func NewEngine(source *query.Engine, options Options) *Engine {
 	}
 	return &Engine{
 		storage: source, parser: expressionParser, minPartitionSize: 256, usesOwnSlot: map[string]bool{},
+		minCutIntervalMillis:   minCutIntervalMillis,
 		maxSelectedSampleCount: max(maxSampleCount, int(options.MaxRequestBytes)),
 		promql: promql.NewEngine(promql.EngineOpts{
 			MaxSamples: sampleLimit, Timeout: MaxDuration, LookbackDelta: defaultLookbackDelta,

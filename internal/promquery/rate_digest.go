@@ -59,6 +59,8 @@ func markBucketDecreases(points *block.Block) *block.Block {
 type digestEncoder struct {
 	extractor sampleExtractor
 	decreases *block.Column
+	cuts      digestCuts
+	isStart   []bool // By time: whether the sample cannot continue the segment of the one before.
 	times     []int64
 	samples   floatBits // By output, then by time.
 	segments  []byte
@@ -68,6 +70,7 @@ type digestEncoder struct {
 func (s *selector) encodeDigests(table *block.RunTable, points *block.Block) []byte {
 	writer, e := s.newChunkWriter(table), digestEncoder{extractor: sampleExtractor{points: newPointColumns(points)}}
 	e.decreases = markBucketDecreases(points).FindColumn(columnBucketDecrease, block.Int)
+	e.cuts = s.cuts
 	var payload, outputIndexes []byte
 	s.visitDividedRuns(table, e.extractor.points, func(run block.SeriesRun, metricFamily *selectedFamily) {
 		e.segments, outputIndexes = slices.Grow(e.segments[:0], 32*len(metricFamily.matching)), outputIndexes[:0]
@@ -101,8 +104,11 @@ func (e *digestEncoder) appendSegments(run block.SeriesRun, metricFamily *select
 		return false
 	}
 	count, isSplit := len(e.times), mayBeInterleaved(e.times)
+	e.markSegmentStarts()
 	for first, end := 0, 1; first < count; first, end = end, end+1 {
-		for !isSplit && end < count && e.continuesSegment(end) && (!hasReplica || e.repeatsInterval(first, end)) {
+		times, isStart, endNanos := e.times, e.isStart, e.cuts.findEndNanos(e.times[first])
+		for !isSplit && end < count && !isStart[end] && times[end] < endNanos &&
+			(!hasReplica || e.repeatsInterval(first, end)) {
 			end++
 		}
 		if isAbsent(e.samples.get(first)) {
@@ -134,14 +140,23 @@ func mayBeInterleaved(times []int64) bool {
 	return maxGap-minGap > minGap/8
 }
 
-// continuesSegment reports whether the sample at index is later than the one before, and no output decreases or is NaN.
-func (e *digestEncoder) continuesSegment(index int) bool {
-	for position := index; position < len(e.samples); position += len(e.times) {
-		if !(e.samples.get(position) >= e.samples.get(position-1)) {
-			return false
+// markSegmentStarts marks each sample that is not later than the one before, or at which an output decreases or is NaN.
+func (e *digestEncoder) markSegmentStarts() {
+	e.isStart = block.Resize(e.isStart, len(e.times))
+	times, isStart := e.times, e.isStart
+	for index := 1; index < len(times); index++ {
+		isStart[index] = times[index]-times[index-1] < nanosPerMilli
+	}
+	for samples := e.samples; len(samples) > 0; samples = samples[len(times):] {
+		previous := samples.get(0)
+		for index, bits := range samples[:len(times)] {
+			current := math.Float64frombits(uint64(bits))
+			if !(current >= previous) {
+				isStart[index] = true
+			}
+			previous = current
 		}
 	}
-	return e.times[index]-e.times[index-1] >= nanosPerMilli
 }
 
 // intervalJitterDivisor bounds the relative variation of the intervals in a segment of a replica, so that its ends and
@@ -201,6 +216,7 @@ func (e *digestEncoder) appendWholeHistogram(run block.SeriesRun, outputs []*out
 	later := block.SeriesRun{FirstRow: run.FirstRow + 1, RowCount: run.RowCount - 1}
 	decreases := newCursor(e.decreases, later.FirstRow)
 	if flags.countValues(run)+decreases.countValues(later) > 0 || (len(times) > 1 && mayBeInterleaved(times)) ||
+		times[len(times)-1] >= e.cuts.findEndNanos(times[0]) ||
 		min(buckets.countValues(run), counts.countValues(run)) < len(times) {
 		return false
 	}

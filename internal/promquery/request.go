@@ -42,7 +42,8 @@ func (r reduction) returnsStrings() bool {
 type selectorArgument struct {
 	Matchers  []encodedMatcher
 	Reduction reduction
-	LabelName string // With reduceToLabelValues.
+	LabelName string      // With reduceToLabelValues.
+	Cuts      *digestCuts `cbor:",omitempty"` // With reduceToDigests. A node of release 0.6.0 ignores them.
 	// HasOptionalLabels is always true. Without it, a node of release 0.6.0 omits the scope of each chunk.
 	HasOptionalLabels bool `cbor:",omitempty"`
 }

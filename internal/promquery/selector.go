@@ -20,7 +20,8 @@ import (
 // selector is what the nodes with the data execute for a series selector. It is safe for concurrent use.
 type selector struct {
 	reduction    reduction
-	labelName    string // With reduceToLabelValues.
+	labelName    string     // With reduceToLabelValues.
+	cuts         digestCuts // With reduceToDigests.
 	matchers     []*labels.Matcher
 	matchedNames []string // Distinct.
 	// required is an equality matcher of one of promotedLabels, or nil. Most resources fail it after a few bytes.
@@ -40,6 +41,9 @@ func compileSelector(data []byte) (query.Selector, error) {
 	}
 	s := &selector{reduction: argument.Reduction,
 		labelName: argument.LabelName, matchers: make([]*labels.Matcher, len(argument.Matchers))}
+	if argument.Cuts != nil {
+		s.cuts = *argument.Cuts
+	}
 	for index, matcher := range argument.Matchers {
 		var err error
 		s.matchers[index], err = labels.NewMatcher(matcher.Type, matcher.Name, matcher.Value)

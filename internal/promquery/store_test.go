@@ -14,7 +14,7 @@ const testTenant = "tenant"
 
 func newTestEngine(store *scantest.Store) *Engine {
 	engine := NewEngine(querytest.NewStoreEngine(store), Options{})
-	engine.minPartitionSize = 1
+	engine.minPartitionSize, engine.minCutIntervalMillis = 1, 45_000
 	return engine
 }
 

@@ -175,14 +175,12 @@ func (s *seriesEvaluator) evaluateSeries(element storage.Series) (*storedSeries,
 	if s.readsStartTimes && len(s.samples.failoverMillis) > 0 { // Only the functions of counters read them.
 		s.correctFailovers(series)
 	}
-	if s.counterInfo != nil && slices.ContainsFunc(s.results, func(result float64) bool { return !isAbsent(result) }) {
-		s.addCounterInfo()
-	}
+	s.addCounterInfo()
 	return series, s.yield()
 }
 
 func (s *seriesEvaluator) addCounterInfo() {
-	if s.counterInfo != nil {
+	if s.counterInfo != nil && slices.ContainsFunc(s.results, func(result float64) bool { return !isAbsent(result) }) {
 		s.annotations.Add(s.counterInfo)
 		s.counterInfo = nil
 	}

@@ -22,15 +22,20 @@ type windowList struct {
 	firstEndMillis, intervalMillis, rangeMillis int64
 	ctx                                         context.Context
 
-	millis         []int64 // Strictly ascending.
+	millis []int64 // Strictly ascending.
+	// ordinals, if millis has only the ends of segments, has the position of each among all samples.
+	ordinals       []int
 	windows        []window
 	extrapolations []extrapolation // Empty until computeRates needs them.
 }
 
 func (w *windowList) update(millis []int64) {
-	if slices.Equal(millis, w.millis) {
-		return
+	if !slices.Equal(millis, w.millis) {
+		w.findWindows(millis)
 	}
+}
+
+func (w *windowList) findWindows(millis []int64) {
 	w.millis, w.extrapolations = append(w.millis[:0], millis...), w.extrapolations[:0]
 	first, end := 0, 0
 	for step := range w.windows {
@@ -104,7 +109,11 @@ func (w *windowList) computeExtrapolations(divisor float64) {
 			continue
 		}
 		firstMillis, lastMillis := w.millis[current.first], w.millis[current.end-1]
-		w.extrapolations[step] = w.extrapolate(step, firstMillis, lastMillis, current.end-current.first, divisor)
+		sampleCount := current.end - current.first
+		if len(w.ordinals) > 0 {
+			sampleCount = w.ordinals[current.end-1] - w.ordinals[current.first] + 1
+		}
+		w.extrapolations[step] = w.extrapolate(step, firstMillis, lastMillis, sampleCount, divisor)
 	}
 }
 
