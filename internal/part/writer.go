@@ -28,6 +28,7 @@ type writer struct {
 	maxBytes   int64                 // Of data. Zero selects no limit.
 	indexBytes int                   // The memory of blocks and schema.
 
+	digestSections        map[string][]byte
 	serviceBytes          []byte // See serviceBytesSection.
 	seriesIndexes         seriesIndexWriters
 	hasOneSourcePerSignal bool // appendRows is called once for each tenant and signal.
@@ -39,7 +40,7 @@ type writer struct {
 
 func newWriter(yield func() error) *writer {
 	w := &writer{schema: parquetSchema{columns: map[schemaKey]*schemaColumn{}}, seriesIndexes: seriesIndexWriters{}}
-	w.yield = yield
+	w.yield, w.digestSections = yield, map[string][]byte{}
 	w.writerBuffers, w.data = freeWriterBuffers.take(), freeFileBuffers.take()
 	w.data = append(w.data[:0], parquetMagic...)
 	if w.writerBuffers == nil {
@@ -112,6 +113,7 @@ func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes i
 	w.encoder.compressesSelectively = isFlushed(source) && !canBeCopied(info, rawBytes)
 	defer func() { w.encoder.compressesSelectively = false }()
 	w.appendLabels(&info)
+	startBytes := len(w.data)
 	w.seriesEnds = findSeriesEnds(source, w.seriesEnds[:0])
 	w.seriesIndexes.addBlock(source, len(w.blocks), w.seriesEnds)
 	order := slices.Clone(block.GetRowSequence(len(source.Columns)))
@@ -142,6 +144,11 @@ func (w *writer) appendBlock(source *block.Block, bodies bodySources, rawBytes i
 		}
 	}
 	filters[tokenFilter] = buildFilter(tokenFilter, keys.Keys)
+	if source.Signal == model.Metrics && w.isMerge {
+		if section := encodeDigests(source, w.seriesEnds, len(w.data)-startBytes); section != nil {
+			w.digestSections[getDigestSectionName(len(w.blocks))] = section
+		}
+	}
 	if len(info.Services) > 1 && w.isMerge {
 		w.serviceBytes = appendServiceBytes(w.serviceBytes, len(w.blocks), &info, source, bodies)
 	}
@@ -299,6 +306,7 @@ func (w *writer) finish(sections map[string][]byte) (File, error) {
 		w.filterPages[filter] = w.appendFilterPages(w.filters[filter])
 	}
 	sections = w.seriesIndexes.addSections(sections)
+	maps.Copy(sections, w.digestSections)
 	if len(w.serviceBytes) > 0 {
 		sections[serviceBytesSection] = w.serviceBytes
 	}

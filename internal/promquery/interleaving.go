@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/epochstore/epochstore/internal/block"
+	"github.com/epochstore/epochstore/internal/part"
 )
 
 // The batches of one series can arrive from several sources, whose runs then alternate in time. A node divides long runs
@@ -24,7 +25,7 @@ func (s *selector) visitDividedRuns(table *block.RunTable, points *pointColumns,
 
 // appendDividedRun appends the parts of run between its gaps, or run itself if they would be short.
 func appendDividedRun(runs []block.SeriesRun, run block.SeriesRun, times []int64) []block.SeriesRun {
-	const minMeanRowCount, minGapFactor = 16, 4
+	const minMeanRowCount, minGapFactor = 16, part.GapFactor
 	length, remaining, first := len(runs), run, 0
 	if len(times) < 2*minMeanRowCount || !hasLongInterval(times, minGapFactor) {
 		return append(runs, run)

@@ -70,7 +70,7 @@ func (r *Reader) newScanRequests(
 		}
 		requests[index] = query.ScanRequest{
 			Signal: model.Metrics, Times: convertTimeRange(startMillis, endMillis),
-			Filter:   newServiceFilter(findRequiredValue(matchers, jobLabel)),
+			Filter:   newServiceFilter(findJob(matchers)),
 			Selector: selectorName, SelectorArgument: wire.Marshal(argument),
 			SelectorRegexBytes: patterns.EstimateMemoryBytes(),
 		}
@@ -95,6 +95,16 @@ func splitTargetInfo(selectors [][]*labels.Matcher, kind reduction) (result [][]
 		}
 	}
 	return result
+}
+
+// findJob returns the only job that matchers accept, or "". Grafana's variables select one with a regular expression.
+func findJob(matchers []*labels.Matcher) string {
+	for _, matcher := range matchers {
+		if matcher.Name == jobLabel && matcher.Type == labels.MatchRegexp && len(matcher.SetMatches()) == 1 {
+			return matcher.SetMatches()[0]
+		}
+	}
+	return findRequiredValue(matchers, jobLabel)
 }
 
 // newServiceFilter returns a filter for the services whose series can have job, or nil if any can.

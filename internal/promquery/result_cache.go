@@ -80,7 +80,7 @@ func (c *cachedRequest) describeRows(ctx context.Context) (err error) {
 	}
 	var services []string
 	for _, matchers := range selectors {
-		jobServices := ListJobServices(findRequiredValue(matchers, jobLabel))
+		jobServices := ListJobServices(findJob(matchers))
 		if services = append(services, jobServices...); jobServices == nil {
 			services = nil
 			break

@@ -63,7 +63,7 @@ func compileSelector(data []byte) (query.Selector, error) {
 	result := query.Selector{Runs: &query.RunSelector{GetDetail: s.getDetail, FilterRuns: s.filterRuns,
 		ListColumns: s.listColumns, Reduce: s.reduceRuns}}
 	if s.reduction == reduceToDigests {
-		result.Runs.AddColumns = markBucketDecreases
+		result.Runs.AddColumns, result.Runs.ReduceDigests = markBucketDecreases, s.reduceStoredDigests
 	}
 	if s.reduction == reduceToLabelValues || s.reduction == reduceToMetadata {
 		result.Runs.ClassifyRuns = s.classifyRuns

@@ -33,6 +33,7 @@ type (
 	PartOpener  = scan.PartOpener
 	Selector    = scan.Selector
 	RunSelector = scan.RunSelector
+	DigestedRun = scan.DigestedRun
 	RunClass    = scan.RunClass
 	SeriesKeys  = scan.SeriesKeys
 )

@@ -32,6 +32,7 @@ type chunk struct {
 	*openedPart
 	blockIndex int
 	mask       rowMask
+	isStarted  bool // The response has some of its rows, so it cannot leave the others unread.
 
 	transient *transientColumns // If not nil, columns are decoded into it instead of the cache.
 

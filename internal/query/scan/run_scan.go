@@ -68,12 +68,18 @@ func (s *runScan) scanIndexes(
 func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]byte, error) error) error {
 	partState := s.parts[whole.openedPart]
 	selection, err := s.getSelection(ctx, whole.openedPart, s.ReduceKeys != nil && s.selectsAllBlocks(partState.chunks))
-	// Otherwise the response that left the blocks unread had these results.
-	if err == nil && len(s.Units[whole.unitIndex].Blocks) == 0 {
+	switch {
+	case err != nil:
+	case len(s.Units[whole.unitIndex].Blocks) == 0: // Otherwise the response that left the blocks unread had these results.
 		err = cmp.Or(addResult(selection.keysPartial, nil),
 			addResult(s.getScanResult(ctx, whole, func(ctx context.Context) ([]byte, error) {
 				return s.reduceWithoutPoints(ctx, partState.chunks, selection)
 			})))
+	case s.ClassifyRuns != nil: // That of a node of release 0.6.0 had only those of whole blocks.
+		err = addResult(s.reduceWithoutPoints(ctx, partState.chunks, selection))
+	}
+	if err == nil && s.ReduceDigests != nil {
+		selection, err = s.scanDigests(ctx, partState.chunks, selection, addResult)
 	}
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 
 // RunSelector selects and reduces metrics by run instead of by row. A part finds the runs in its series index, and
 // decodes only their values. Each function is safe for concurrent use, and all are required except
-// for AddColumns, ClassifyRuns and ReduceKeys.
+// for AddColumns, ClassifyRuns, ReduceDigests and ReduceKeys.
 type RunSelector struct {
 	// GetDetail receives one series of a schema, and decides for all of them.
 	GetDetail func(encodedSeries []byte) part.Detail
@@ -32,6 +32,8 @@ type RunSelector struct {
 	// ClassifyRuns returns the classifier, for one goroutine, of the runs with the dictionaries of table that need no
 	// points. Reduce then receives at least one of each class instead of all.
 	ClassifyRuns func(table *block.RunTable) func(block.SeriesRun) RunClass
+	// ReduceDigests is Reduce for those of runs whose digests suffice, which it marks. That must depend only on the run.
+	ReduceDigests func(table *block.RunTable, runs []DigestedRun) []byte
 	// ReduceKeys receives the keys of rows that are all in the request. It returns the result that these determine
 	// without their runs, and the GetDetail for the rest. The result of Reduce can be appended to its result.
 	ReduceKeys func(keys SeriesKeys) (partial []byte, getDetail func(encodedSeries []byte) part.Detail, err error)

@@ -29,7 +29,7 @@ type scanProgress struct {
 func (p *scanProgress) claimChunk(c *chunk, isLogRange bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.sizeBytes >= p.limitBytes && (!isLogRange || !p.isStarted[c.unitIndex]) {
+	if p.sizeBytes >= p.limitBytes && !c.isStarted && (!isLogRange || !p.isStarted[c.unitIndex]) {
 		p.unreadBlocks[c.unitIndex] = append(p.unreadBlocks[c.unitIndex], c.blockIndex)
 		return false
 	}

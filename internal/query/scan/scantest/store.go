@@ -66,6 +66,23 @@ func (s *Store) AddPart(isPartial bool, blocks ...*block.Block) error {
 	if err != nil {
 		return err
 	}
+	return s.addFile(isPartial, file)
+}
+
+// AddMergedParts stores the outputs of a merge of blocks into layout.
+func (s *Store) AddMergedParts(layout part.Layout, blocks ...*block.Block) error {
+	input := NewStore(nil)
+	if err := input.AddPart(false, blocks...); err != nil {
+		return err
+	}
+	return part.Merge(context.Background(), []part.MergeInput{{Reader: input.readers[0]}}, part.MergeOptions{Layout: layout},
+		func(file part.File) error {
+			file.Data = slices.Clone(file.Data)
+			return s.addFile(false, file)
+		})
+}
+
+func (s *Store) addFile(isPartial bool, file part.File) error {
 	reader, err := part.Open(context.Background(), part.MemorySource(file.Data), int64(len(file.Data)), file.TailBytes)
 	s.readers = append(s.readers, reader)
 	s.parts = append(s.parts, catalog.PlannedPart{IsPartial: isPartial, Part: &catalog.Part{
