@@ -64,6 +64,8 @@ type EngineOptions struct {
 	ListStalledTraces func(ctx context.Context, snapshot catalog.Snapshot, window model.TimeRange) ([]coverage.Coverage, error)
 	// LoadRecord is analysisstore.Store.Load. Without it every request is a search.
 	LoadRecord func(ctx context.Context, snapshot catalog.Snapshot) (_ *analysis.Record, isUsable bool, _ error)
+	// Hints, if set, lets requests name services for the search of a later tick.
+	Hints Hints
 	// Transport and ResolveSnapshot let steps run on the owners of the rollups. Without them every step is local.
 	Transport       *rpc.Transport
 	ResolveSnapshot func(ctx context.Context, tenant, id string) (catalog.Snapshot, error)
@@ -281,6 +283,7 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 	result, err := s.analysis.BuildResult()
 	if err == nil && len(result.Causes) > 0 {
 		s.result = result
+		s.stage.sendHints(s.analysis.Plans)
 	}
 	return s, err
 }

@@ -126,6 +126,7 @@ func (r reader) trackEpisodes(ctx context.Context, found *search, previous *anal
 	if err != nil {
 		return nil, err
 	}
+	content.AdoptCauses(retests)
 	content.TrackEpisodes(previous, retests, r.snapshot.RetainedFrom.GetLatest())
 	content.DateSearch(previous)
 	return content, nil
@@ -165,17 +166,23 @@ func (s *search) buildContent() *analysis.Content {
 	return content
 }
 
-// retestEpisodes searches the service that shows each of the first few of missing. The evidence of a small fault varies
-// around the threshold of the fleet, which pays for a search of all services and so does not apply to a known one.
+// retestEpisodes searches the service that shows each of the first few of missing, and those of some hints. The evidence
+// of a small fault varies around the threshold of the fleet, which pays for a search of all services and so does not
+// apply to a known one.
 func (r reader) retestEpisodes(
 	ctx context.Context, previous *analysis.Record, missing []*analysis.Episode, endNanos int64,
 ) ([]*analysis.Content, error) {
 	const maxRetestCount = 8
 	defer steptimer.EndStep(ctx, "retest")
-	retests := make([]*analysis.Content, min(len(missing), maxRetestCount))
+	services := r.takeHints()
+	for _, episode := range missing[:min(len(missing), maxRetestCount)] {
+		services = append(services, episode.Diagnosis.GetSymptom().Service)
+	}
+	services = slices.Compact(slices.Sorted(slices.Values(services)))
+	retests := make([]*analysis.Content, len(services))
 	err := admission.ForEach(ctx, len(retests), len(retests), func(ctx context.Context, index int) error {
 		ctx, _ = steptimer.Start(ctx) // The retests are concurrent.
-		request := Request{Service: missing[index].Diagnosis.GetSymptom().Service}
+		request := Request{Service: services[index]}
 		found, err := r.searchCauses(ctx, request, followUp{tickNanos: endNanos, previous: previous})
 		if err == nil && found.stage != nil {
 			retests[index] = found.buildContent()

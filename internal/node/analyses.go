@@ -20,12 +20,13 @@ func (n *node) createAnalysisStore() {
 		CacheBytes: n.getMemoryShare(analysisCachePercent), Logger: n.options.Logger,
 		Version: analysis.GetVersion(), Decode: analysis.Decode,
 	})
+	n.hints = analyzer.NewHints(n.transport, n.analyses.FindAnalyzer)
 }
 
 func (n *node) createAnalyzer() {
 	n.analyzer = analyzer.New(analyzer.Options{
 		Engine: n.investigations.Engine, Store: n.analyses, Logger: n.options.Logger, Registerer: n.registry,
-		GetLoad:     n.admission.GetClusterLoad,
+		GetLoad: n.admission.GetClusterLoad, Hints: n.hints,
 		GetSealTime: func() int64 { return cmp.Or(n.control.State().GetNewestEpoch(), &catalog.Epoch{}).SealedAt },
 	})
 }

@@ -85,6 +85,7 @@ type services struct {
 	rollups        *rollup.Store
 	analyses       *analysisstore.Store[analysisRecord]
 	analyzer       *analyzer.Analyzer
+	hints          *analyzer.Hints
 	investigations *investigate.Service
 	promQL         *promquery.Engine
 	logQL          *logql.Engine
@@ -165,7 +166,7 @@ func (n *node) createServices() error {
 			Queries: n.queries, GetCoverage: n.coverage.GetOwnCoverage, ListStalledTraces: n.coverage.ListStalledTraces,
 			Transport: n.transport, ResolveSnapshot: n.control.ResolveSnapshot,
 			Rollups: n.rollups.Reader, Registerer: n.registry, CacheBytes: n.getMemoryShare(findingCachePercent),
-			FindingsBytes: n.getMemoryShare(findingsPercent), LoadRecord: n.analyses.Load,
+			FindingsBytes: n.getMemoryShare(findingsPercent), LoadRecord: n.analyses.Load, Hints: n.hints,
 		}),
 	})
 	n.createAnalyzer()

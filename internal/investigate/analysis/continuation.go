@@ -62,18 +62,20 @@ func (e *Episode) describeCause() string {
 // isWeak reports whether the evidence of e varies around the threshold of detection, so that searches disagree on it.
 func (e *Episode) isWeak() bool { return e.Diagnosis.GetSymptom().Evidence < detect.ClearEvidence }
 
-// CanContinue reports whether a tick whose window ends at endNanos may continue c. Unsettled causes are searched in each
-// tick, unless that is so slow that the record would expire. A weak one beside settled ones only hastens their review.
+// CanContinue reports whether a tick whose window ends at endNanos may continue c: all of its causes are old, and the
+// searches have agreed on at least half. The others only hasten the review, because small faults reach the threshold
+// one by one for minutes. If a search is so slow that the record would expire, any causes are continued.
 func (c *Content) CanContinue(endNanos int64) bool {
-	var hasSettled, hasUnsettled bool
-	for _, episode := range c.ListOngoingEpisodes() {
-		isAgreed := episode.MissedCount == 0 && c.SearchedNanos-episode.AgreedNanos >= minSettledNanos
+	episodes, settledCount := c.ListOngoingEpisodes(), 0
+	for _, episode := range episodes {
 		isOld := c.SearchedNanos-episode.Times.Start >= minSettledAgeNanos
-		isSettled := isAgreed && isOld || c.IsSearchSlow
-		hasSettled = hasSettled || isSettled
-		hasUnsettled = hasUnsettled || episode.MissedCount >= maxMissedCount || !isSettled && (!isOld || !episode.isWeak())
+		if !isOld && !c.IsSearchSlow || episode.MissedCount >= maxMissedCount {
+			return false
+		} else if c.IsSearchSlow || episode.MissedCount == 0 && c.SearchedNanos-episode.AgreedNanos >= minSettledNanos {
+			settledCount++
+		}
 	}
-	return hasSettled && !hasUnsettled && endNanos-c.SearchedNanos <= maxContinuationNanos
+	return 2*settledCount >= max(len(episodes), 1) && endNanos-c.SearchedNanos <= maxContinuationNanos
 }
 
 // IsReviewDue reports whether c is a continuation whose search should be repeated.
@@ -114,9 +116,12 @@ func (r *Record) CanBeNew(timeline *changepoint.Timeline, symptom *detect.Sympto
 	return !isKnown && !r.isInherited(symptom)
 }
 
-// HasEstablishedFault reports whether service is the cause or a member of an ongoing episode that is no longer young.
+// HasEstablishedFault reports whether service has an ongoing sign, or is part of an ongoing episode, that is no longer young.
 func (r *Record) HasEstablishedFault(service string) bool {
-	return slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
+	isEstablished := func(sign Sign) bool {
+		return sign.IsOngoing && sign.Times.End-sign.Times.Start >= int64(minEstablishedAge)
+	}
+	return slices.ContainsFunc(r.Signs[service], isEstablished) || slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
 		return episode.affects(service) && !episode.isYoung()
 	})
 }

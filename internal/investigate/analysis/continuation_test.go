@@ -46,21 +46,18 @@ func TestCheckFaultPrefersTheSeriesOfTheFault(t *testing.T) {
 	}
 }
 
-func TestOnlyAWeakOldEpisodeMayVaryBesideAContinuedOne(t *testing.T) {
-	for _, evidence := range []float64{detect.ClearEvidence - 1, detect.ClearEvidence} {
+func TestAtMostHalfOfTheCausesMayVaryInAContinuedSearch(t *testing.T) {
+	for varyingCount, expected := range map[int]bool{1: true, 2: false} {
 		var record *Record
 		for index := range 8 {
-			faults := [][]string{{"cart"}, {"tax"}}[:1+index%2]
 			previous := record
-			record = runTick(previous, faults...)
-			record.Episodes[0].Diagnosis.GetSymptom().Evidence = detect.ClearEvidence
-			record.Episodes[len(faults)-1].Diagnosis.GetSymptom().Evidence = evidence
+			record = runTick(previous, [][]string{{"cart"}, {"tax"}, {"search"}}[:1+index%2*varyingCount]...)
 			record.DateSearch(previous)
 		}
 		next := record.Continue(model.TimeRange{End: record.Current.End + minReviewNanos}, nil)
-		if expected := evidence < detect.ClearEvidence; record.CanContinue(next.Current.End) != expected || !next.IsReviewDue() {
-			t.Errorf("evidence=%g: can_continue=%t, is_review_due=%t, expected %t and an early review",
-				evidence, !expected, next.IsReviewDue(), expected)
+		if record.CanContinue(next.Current.End) != expected || !next.IsReviewDue() {
+			t.Errorf("varying_count=%d: can_continue=%t, is_review_due=%t, expected %t and an early review",
+				varyingCount, record.CanContinue(next.Current.End), next.IsReviewDue(), expected)
 		}
 	}
 }

@@ -37,6 +37,16 @@ func (s *Store[Record]) WaitForTurn(ctx context.Context, tenant string, tick int
 	return false
 }
 
+// FindAnalyzer returns the node that runs the next tick of tenant.
+func (s *Store[Record]) FindAnalyzer(tenant string) (_ model.Peer, exists bool) {
+	for _, id := range rankAnalyzers(s.state, tenant) {
+		if node := s.state.GetNode(id); node != nil {
+			return node.Peer, true
+		}
+	}
+	return model.Peer{}, false
+}
+
 // IsOverdue reports whether the ticks of tenant have been slow or have stopped, for less than an hour.
 func (s *Store[Record]) IsOverdue(tenant string) bool {
 	const minAge, maxAge = 30 * time.Second, time.Hour

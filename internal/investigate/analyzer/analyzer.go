@@ -39,6 +39,7 @@ const (
 type Options struct {
 	Engine *investigate.Engine
 	Store  *analysisstore.Store[*analysis.Record]
+	Hints  *Hints // Those of Engine.
 	// GetSealTime returns the catalog.Epoch.SealedAt of the newest epoch, or 0.
 	GetSealTime func() int64
 	// GetLoad is admission.Controller.GetClusterLoad.
@@ -168,7 +169,7 @@ func (a *Analyzer) runTick(ctx context.Context, tasks *sync.WaitGroup, tenant st
 				prefetch := func() { a.prefetchEvidence(ctx, snapshot, record, previous) }
 				startExclusive(tasks, &a.prefetching, tenant, prefetch)
 			}
-			if record.IsReviewDue() {
+			if record.IsReviewDue() || record.IsContinuation && a.Hints.hasPending(tenant) {
 				a.startReview(ctx, tasks, snapshot, record)
 			}
 		})
