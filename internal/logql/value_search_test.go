@@ -31,7 +31,8 @@ func TestLabelFiltersFindEveryLabelInParts(t *testing.T) {
 	}
 	rows := make([]blocktest.Row, 150)
 	for index := range rows {
-		rows[index] = blocktest.Row{"time": index + 1, "body": "text", pickOne(random, names...): pickOne(random, values...)}
+		rows[index] = blocktest.Row{"time": index + 1, "body": "text",
+			pickOne(random, names...): pickOne(random, values...)}
 		for name, value := range map[string]any{
 			"trace_id": [][]byte{traceID, []byte("short")}[index%2], "span_id": 1 << 40, "service": "a-long-service",
 			"severity_text": "CRITICAL", "scope": "a scope name", "scope_version": "1.2.3-beta",
@@ -59,7 +60,8 @@ func TestLabelFiltersFindEveryLabelInParts(t *testing.T) {
 		}
 	}
 	for filter := range filters {
-		if actual, expected := listEntries("parts", filter), listEntries("log", filter); !reflect.DeepEqual(actual, expected) {
+		actual, expected := listEntries("parts", filter), listEntries("log", filter)
+		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: entry_count=%d in parts, expected the %d of the memtable", filter, len(actual), len(expected))
 		}
 	}

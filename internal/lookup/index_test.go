@@ -134,8 +134,9 @@ func (h *testHistory) addSignalPart(signal model.Signal, age time.Duration) {
 			[]string{"", "ref", "91"}[row%3], getNumber(id, row), []string{"", "7"}[row%2])
 		rows[row] = blocktest.Row{
 			"time": testTime.Add(-age - time.Duration(row)*time.Minute).UnixNano(), "service": "api", "trace_id": getTraceID(id, row),
-			"attr.account": []any{"A" + getOrderID(id, row), map[string]any{"ids": []any{"A" + getOrderID(id, row)}}}[row%2],
-			"body":         []any{text, text, text, map[string]any{"message": " " + text}, []any{1, text}}[row%5],
+			"attr.account": []any{"A" + getOrderID(id, row),
+				map[string]any{"ids": []any{"A" + getOrderID(id, row)}}}[row%2],
+			"body": []any{text, text, text, map[string]any{"message": " " + text}, []any{1, text}}[row%5],
 		}
 	}
 	file, err := part.Encode([]*block.Block{blocktest.Build(testTenant, signal, rows...)}, part.Options{})
@@ -296,7 +297,8 @@ func TestIndexOfAnEarlierReleaseServesWhileItGainsKeys(t *testing.T) {
 	h.keys = longKeys
 	h.completeIndex()
 	if ids := h.planParts(h.entries, h.selectValue("an absent value", false)); len(ids) != len(h.parts) {
-		t.Errorf("part_count=%d for a value, expected all %d, because the root states no value keys", len(ids), len(h.parts))
+		t.Errorf("part_count=%d for a value, expected all %d, because the root states no value keys", len(ids),
+			len(h.parts))
 	}
 	h.keys = allKeys
 	var err error
@@ -405,7 +407,8 @@ func TestPostingsOfAnExpiredSignalAreDropped(t *testing.T) {
 		h.completeIndex()
 		h.separatesSignals = true
 		hasSpans := func(entry *catalog.Part) bool { return entry.Segments[0].Signal == model.Traces }
-		h.entries, logsOnly.entries = slices.DeleteFunc(h.entries, hasSpans), slices.DeleteFunc(logsOnly.entries, hasSpans)
+		h.entries, logsOnly.entries = slices.DeleteFunc(h.entries, hasSpans),
+			slices.DeleteFunc(logsOnly.entries, hasSpans)
 		countPostings := func(current *root) (postingCount int64) {
 			for _, r := range current.Runs {
 				postingCount += r.PostingCount

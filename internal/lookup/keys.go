@@ -32,7 +32,7 @@ func isDigit(character byte) bool { return character-'0' < 10 }
 
 func isAlphanumeric(character byte) bool { return isDigit(character) || (character|0x20)-'a' < 26 }
 
-// visitTextKeys calls visit with the keys of text. Unless isWhole, it selects some that all texts which contain it have.
+// visitTextKeys calls visit with the keys of text. Unless isWhole, only with some of each text that contains it.
 func visitTextKeys(text []byte, isWhole bool, visit func(key []byte)) {
 	for start := 0; start+logbody.ShortKeyBytes <= len(text); {
 		end := start

@@ -86,7 +86,8 @@ func appendRunDigests(digests []Digest, firstRow int, times, values []int64, isF
 			neighbor = interval
 		}
 		digests = append(digests, Digest{
-			uint32(firstRow + first), uint32(end - first), getMillis(first), getMillis(end - 1), getValue(first), getValue(end - 1),
+			uint32(firstRow + first), uint32(end - first), getMillis(first), getMillis(end - 1), getValue(first),
+			getValue(end - 1),
 		})
 	}
 	return digests
@@ -97,7 +98,8 @@ func encodeDigests(source *block.Block, seriesEnds []uint32, blockBytes int) []b
 	if source.RowCount < minRowsPerDigest*len(seriesEnds) {
 		return nil
 	}
-	floats, integers := source.FindColumn(block.ColumnValue, block.Float), source.FindColumn(block.ColumnValue, block.Int)
+	floats, integers := source.FindColumn(block.ColumnValue, block.Float),
+		source.FindColumn(block.ColumnValue, block.Int)
 	flags := source.FindColumn(block.ColumnFlags, block.Int)
 	var digests []Digest
 	first := 0
@@ -155,7 +157,8 @@ func decodeDigests(data []byte, rowCount int) ([]Digest, error) {
 	var endRow uint32
 	for index := range digests {
 		digests[index] = Digest{
-			endRow + uint32(fields[0][index]), uint32(fields[1][index]), fields[2][index], fields[2][index] + fields[3][index],
+			endRow + uint32(fields[0][index]), uint32(fields[1][index]), fields[2][index],
+			fields[2][index] + fields[3][index],
 			math.Float64frombits(uint64(fields[4][index])), math.Float64frombits(uint64(fields[5][index])),
 		}
 		endRow = digests[index].FirstRow + digests[index].RowCount
@@ -188,7 +191,8 @@ func (r *Reader) ReadDigests(ctx context.Context, blockIndexes []int) ([]BlockDi
 	sections, err := r.readExtents(ctx, extents)
 	digests := make([]BlockDigests, len(blockIndexes))
 	for index := 0; err == nil && index < len(sections); index++ {
-		digests[positions[index]], err = decodeDigests(sections[index], r.blocks[blockIndexes[positions[index]]].RowCount)
+		digests[positions[index]], err = decodeDigests(sections[index],
+			r.blocks[blockIndexes[positions[index]]].RowCount)
 	}
 	return digests, err
 }

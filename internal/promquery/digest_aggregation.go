@@ -20,8 +20,9 @@ func (e *evaluation) canUseDigests(a *streamedAggregation, s *seriesExpression) 
 	if _, isLoaded := e.loaded[s.selector.LabelMatchers[0]]; isLoaded {
 		return false
 	}
+	hasLongSteps := s.steps.Interval >= e.reader.engine.minCutIntervalMillis
 	return s.call != nil && (s.call.Func.Name == "rate" || s.call.Func.Name == "increase") &&
-		(s.steps.count() == 1 || s.steps.Interval >= e.reader.engine.minCutIntervalMillis && a.operator != parser.AVG) &&
+		(s.steps.count() == 1 || hasLongSteps && a.operator != parser.AVG) &&
 		len(e.reader.overlay.selectMetrics(s.selector.LabelMatchers)) == 0
 }
 
@@ -56,8 +57,9 @@ func (e *evaluation) aggregateDigests(
 	return streamPartitions(ctx, e, expression, len(order), e.reader.engine.countChunkPartitions(len(order)),
 		func(evaluator *seriesEvaluator, first, end int) (map[string]*group, error) {
 			p := digestPartition{
-				groupTable: groupTable{streamedAggregation: a, groups: map[string]*group{}, stepCount: len(evaluator.results)},
-				evaluator:  evaluator, groupsByKey: map[outputsKey][]*group{},
+				groupTable: groupTable{streamedAggregation: a, groups: map[string]*group{},
+					stepCount: len(evaluator.results)},
+				evaluator: evaluator, groupsByKey: map[outputsKey][]*group{},
 				startMillis: startMillis, endMillis: endMillis, cuts: cuts,
 			}
 			return p.groups, p.addChunks(chunks, order[findNextHash(order, first):findNextHash(order, end)])

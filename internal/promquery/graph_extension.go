@@ -16,9 +16,9 @@ import (
 	"github.com/epochstore/epochstore/internal/query"
 )
 
-// The refresh of a graph takes from its previous result the steps whose rows have not changed, and evaluates those before
-// and after them. That gives the result of one evaluation only if no step depends on the range: see canExtend and
-// streamSet.
+// The refresh of a graph takes from its previous result the steps whose rows have not changed, and evaluates those
+// before and after them. That gives the result of one evaluation only if no step depends on the range: see canExtend
+// and streamSet.
 
 const minExtendedStepCount = 8
 
@@ -38,7 +38,8 @@ func canExtend(expression parser.Expr) bool {
 		switch node := node.(type) {
 		case *parser.VectorSelector:
 			isExtensible = isExtensible && node.Timestamp == nil && node.StartOrEnd == 0 && !node.Anchored &&
-				!node.Smoothed && node.OriginalOffsetExpr == nil && findRequiredValue(node.LabelMatchers, nameLabel) != ""
+				!node.Smoothed && node.OriginalOffsetExpr == nil &&
+				findRequiredValue(node.LabelMatchers, nameLabel) != ""
 		case *parser.MatrixSelector:
 			isExtensible = isExtensible && node.RangeExpr == nil
 		case *parser.AggregateExpr:
@@ -186,7 +187,7 @@ func (c *cachedRequest) extendGraph(ctx context.Context) (_ Result, streams stre
 		}
 		matrices[index] = result.Value.(promql.Matrix)
 	}
-	if c.reserveBytes(bytesPerPoint*(matrices[0].TotalSamples()+matrices[1].TotalSamples()+matrices[2].TotalSamples())) != nil {
+	if c.reserveBytes(bytesPerPoint*slices.Concat(matrices...).TotalSamples()) != nil {
 		return Result{}, streamSet{}, false
 	}
 	bounds := []int64{c.steps.Start, c.steps.getTime(first), c.steps.getTime(end), c.steps.End + 1}
@@ -199,7 +200,8 @@ func joinMatrices(matrices []promql.Matrix, bounds []int64) promql.Matrix {
 	for index, matrix := range matrices {
 		for _, series := range matrix {
 			findPoint := func(timeMillis int64) int {
-				return sort.Search(len(series.Floats), func(position int) bool { return series.Floats[position].T >= timeMillis })
+				return sort.Search(len(series.Floats),
+					func(position int) bool { return series.Floats[position].T >= timeMillis })
 			}
 			if first, end := findPoint(bounds[index]), findPoint(bounds[index+1]); first < end {
 				pieces = append(pieces, promql.Series{Metric: series.Metric, Floats: series.Floats[first:end]})
@@ -213,7 +215,8 @@ func joinMatrices(matrices []promql.Matrix, bounds []int64) promql.Matrix {
 		for len(points) < len(pieces) && compareSeries(pieces[len(points)], pieces[0]) == 0 {
 			points = append(points, pieces[len(points)].Floats)
 		}
-		joined, pieces = append(joined, promql.Series{Metric: pieces[0].Metric, Floats: slices.Concat(points...)}), pieces[len(points):]
+		joined = append(joined, promql.Series{Metric: pieces[0].Metric, Floats: slices.Concat(points...)})
+		pieces = pieces[len(points):]
 	}
 	return joined
 }

@@ -53,7 +53,8 @@ func appendDividedRun(runs []block.SeriesRun, run block.SeriesRun, times []int64
 func hasLongInterval(times []int64, factor int64) bool {
 	previous, minInterval, maxInterval := times[0], int64(math.MaxInt64), int64(0)
 	for _, timeNanos := range times[1:] {
-		minInterval, maxInterval, previous = min(minInterval, timeNanos-previous), max(maxInterval, timeNanos-previous), timeNanos
+		interval := timeNanos - previous
+		minInterval, maxInterval, previous = min(minInterval, interval), max(maxInterval, interval), timeNanos
 	}
 	return maxInterval/factor > minInterval
 }

@@ -125,7 +125,8 @@ func (s *collisionSearch) visitChunks(
 		var added []chunk
 		var order []hashedChunk
 		if matchers = append(slices.Clip(matchers), nameMatcher); kind == reduceToSamples {
-			added, order, err = s.scanWithMargins(ctx, matchers, startMillis, endMillis, selectorArgument{Reduction: kind}, scan)
+			added, order, err = s.scanWithMargins(ctx, matchers, startMillis, endMillis,
+				selectorArgument{Reduction: kind}, scan)
 			// Another selector must not repeat the samples of a label set.
 			order = slices.DeleteFunc(order, func(current hashedChunk) bool { return isLoaded[current.hash] })
 		} else {

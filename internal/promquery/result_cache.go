@@ -41,7 +41,9 @@ type cachedRequest struct {
 }
 
 // EvaluateCached is Evaluate for a Reader without an overlay. It reuses the results of other requests.
-func (r *Reader) EvaluateCached(ctx context.Context, text string, steps Steps, lookbackDelta time.Duration) (Result, error) {
+func (r *Reader) EvaluateCached(
+	ctx context.Context, text string, steps Steps, lookbackDelta time.Duration,
+) (Result, error) {
 	if lookbackDelta <= 0 {
 		lookbackDelta = defaultLookbackDelta
 	}

@@ -94,7 +94,8 @@ func TestCachedResultsEqualEvaluations(t *testing.T) {
 			addPart(source)
 		}
 		for index := range 60 {
-			text := drawExpression(random, []string{"VECTOR", "FURTHER", "sum GROUPING (RATE(COUNTER[RANGE]))"}[index%3], index%2)
+			text := drawExpression(random,
+				[]string{"VECTOR", "FURTHER", "sum GROUPING (RATE(COUNTER[RANGE]))"}[index%3], index%2)
 			steps := Steps{Start: firstExportSeconds * 1000, Interval: []int64{15_000, 45_000}[random.IntN(2)]}
 			for range 6 {
 				steps.Start += (random.Int64N(5) - 1) * steps.Interval

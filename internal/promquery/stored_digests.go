@@ -38,13 +38,15 @@ func (s *selector) reduceStoredDigests(table *block.RunTable, runs []query.Diges
 	for _, run := range order {
 		e.segments = e.segments[:0]
 		for _, joined := range s.joinDigests(digestsBySeries[seriesKey{run.Resource, run.Scope, run.Series}]) {
-			e.appendTimes([]int64{joined.FirstMillis * nanosPerMilli, joined.LastMillis * nanosPerMilli}, int(joined.RowCount))
+			e.appendTimes([]int64{joined.FirstMillis * nanosPerMilli, joined.LastMillis * nanosPerMilli},
+				int(joined.RowCount))
 			for _, value := range []float64{joined.FirstValue, joined.LastValue}[:min(joined.RowCount, 2)] {
 				e.segments = binary.LittleEndian.AppendUint64(e.segments, math.Float64bits(value))
 			}
 		}
 		o := families.get(run.Series).matching[0]
-		payload = wire.AppendBytes(wire.AppendBytes(payload[:0], binary.AppendUvarint(nil, uint64(o.index))), e.segments)
+		payload = wire.AppendBytes(wire.AppendBytes(payload[:0], binary.AppendUvarint(nil, uint64(o.index))),
+			e.segments)
 		writer.addChunk(run, o, nil, payload)
 	}
 	return writer.finish()
@@ -54,9 +56,10 @@ func (s *selector) reduceStoredDigests(table *block.RunTable, runs []query.Diges
 func (s *selector) canReduceDigests(run *query.DigestedRun, source *selectedFamily) bool {
 	return len(source.matching) == 1 && source.matching[0].component == componentValue &&
 		!source.canHaveMetadataLabels && source.withoutReplica == nil && source.series.Temporality != block.Delta &&
-		(!run.MayHaveStartTime || !source.usesStartTimes()) && !slices.ContainsFunc(run.Digests, func(d part.Digest) bool {
-		return d.LastMillis > s.cuts.findLastMillis(d.FirstMillis)
-	})
+		(!run.MayHaveStartTime || !source.usesStartTimes()) &&
+		!slices.ContainsFunc(run.Digests, func(d part.Digest) bool {
+			return d.LastMillis > s.cuts.findLastMillis(d.FirstMillis)
+		})
 }
 
 // joinDigests sorts the digests of a series, and joins those with no decrease, gap or cut between them.
@@ -67,8 +70,10 @@ func (s *selector) joinDigests(digests []part.Digest) []part.Digest {
 		last := &joined[len(joined)-1]
 		interval := next.FirstMillis - last.LastMillis
 		if interval > 0 && interval/part.GapFactor*int64(last.RowCount-1) <= last.LastMillis-last.FirstMillis &&
-			last.RowCount > 1 && next.FirstValue >= last.LastValue && next.LastMillis <= s.cuts.findLastMillis(last.FirstMillis) {
-			last.RowCount, last.LastMillis, last.LastValue = last.RowCount+next.RowCount, next.LastMillis, next.LastValue
+			last.RowCount > 1 && next.FirstValue >= last.LastValue &&
+			next.LastMillis <= s.cuts.findLastMillis(last.FirstMillis) {
+			last.RowCount, last.LastMillis, last.LastValue = last.RowCount+next.RowCount, next.LastMillis,
+				next.LastValue
 		} else {
 			joined = append(joined, next)
 		}

@@ -56,18 +56,22 @@ func TestStoredDigestsGiveTheResultsOfSamples(t *testing.T) {
 	for seed := range *differentialSeedCount {
 		random := rand.New(rand.NewPCG(seed, 3))
 		rows := drawLongCounters(random)
-		even, odd := blocktest.Build(testTenant, model.Metrics, rows[0]...), blocktest.Build(testTenant, model.Metrics, rows[1]...)
+		even, odd := blocktest.Build(testTenant, model.Metrics, rows[0]...),
+			blocktest.Build(testTenant, model.Metrics, rows[1]...)
 		whole, alternating := newTestStore(), newTestStore()
 		if err := errors.Join(whole.AddMergedParts(part.TimedSeriesLayout, even, odd),
-			alternating.AddMergedParts(part.SeriesLayout, even), alternating.AddMergedParts(part.OriginLayout, odd)); err != nil {
+			alternating.AddMergedParts(part.SeriesLayout, even),
+			alternating.AddMergedParts(part.OriginLayout, odd)); err != nil {
 			t.Fatal(err)
 		}
-		reference, engines := newTestEngine(newTestStore(even, odd)), []*Engine{newTestEngine(whole), newTestEngine(alternating)}
+		reference, engines := newTestEngine(newTestStore(even, odd)),
+			[]*Engine{newTestEngine(whole), newTestEngine(alternating)}
 		drawMillis := func(maxHourCount int64) int64 { // Mostly whole hours, and otherwise close to them.
 			return (1+random.Int64N(maxHourCount))*hourMillis + []int64{0, 0, 0, 0, -1, 1, 499, 60_000}[random.IntN(8)]
 		}
 		for index := range 150 {
-			text := fmt.Sprintf("sum by (instance, host_name) (%s(sent_total[%dms]))", []string{"rate", "increase"}[index%2], drawMillis(6))
+			text := fmt.Sprintf("sum by (instance, host_name) (%s(sent_total[%dms]))",
+				[]string{"rate", "increase"}[index%2], drawMillis(6))
 			steps := Steps{Start: drawMillis(storedHourCount + 1)}
 			if steps.End = steps.Start; index%3 > 0 {
 				steps.Interval = drawMillis(2)
@@ -84,7 +88,8 @@ func TestStoredDigestsGiveTheResultsOfSamples(t *testing.T) {
 		for engineIndex, engine := range engines {
 			var statistics dispatch.Statistics
 			_, _, err := newTestReader(engine).Evaluate(dispatch.WithStatistics(t.Context(), &statistics),
-				"max(rate(sent_total[1h]))", Steps{Start: hourMillis, End: storedHourCount * hourMillis, Interval: hourMillis}, 0)
+				"max(rate(sent_total[1h]))",
+				Steps{Start: hourMillis, End: storedHourCount * hourMillis, Interval: hourMillis}, 0)
 			rowCount := int64(even.RowCount + odd.RowCount)
 			if scannedCount := statistics.Get(dispatch.CounterScannedRows); err != nil || scannedCount > rowCount/2 {
 				t.Errorf("seed=%d engine_index=%d: err=%v scanned_row_count=%d, expected at most half of %d",
@@ -98,7 +103,8 @@ func TestStoredDigestsGiveTheResultsOfSamples(t *testing.T) {
 func TestSmallResponsesHaveEachDigestOnce(t *testing.T) {
 	rows := drawLongCounters(rand.New(rand.NewPCG(1, 3)))
 	store := newTestStore()
-	if err := store.AddMergedParts(part.SeriesLayout, blocktest.Build(testTenant, model.Metrics, slices.Concat(rows[:]...)...)); err != nil {
+	if err := store.AddMergedParts(part.SeriesLayout,
+		blocktest.Build(testTenant, model.Metrics, slices.Concat(rows[:]...)...)); err != nil {
 		t.Fatal(err)
 	}
 	countSamples := func(responseBytes int64) (sampleCount int) {
@@ -127,8 +133,10 @@ func TestSmallResponsesHaveEachDigestOnce(t *testing.T) {
 }
 
 func TestLiteralExpressionSelectsTheServicesOfItsJob(t *testing.T) {
-	for pattern, expected := range map[string]string{"api": "api", `shop\.api`: "shop.api", "api|web": "", "(?i)api": "", "api.*": ""} {
-		if actual := findJob([]*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, jobLabel, pattern)}); actual != expected {
+	for pattern, expected := range map[string]string{"api": "api", `shop\.api`: "shop.api", "api|web": "",
+		"(?i)api": "", "api.*": ""} {
+		matcher := labels.MustNewMatcher(labels.MatchRegexp, jobLabel, pattern)
+		if actual := findJob([]*labels.Matcher{matcher}); actual != expected {
 			t.Errorf("pattern=%q: job=%q, expected %q", pattern, actual, expected)
 		}
 	}

@@ -51,7 +51,7 @@ func (p *stepPlanner) planStep(ctx context.Context, times model.TimeRange) (disp
 		return dispatch.Plan{Units: units, Times: times}, err
 	}
 	selector.Limit = p.limit
-	// One search of the lookup index serves all times. A substring or value can be frequent, so it gets a small step first.
+	// One search of the lookup index serves all times. A substring or value can be frequent, so its first step is small.
 	selector.Limit.FollowsLookup = len(selector.TraceIDs) > 0 ||
 		len(selector.Substrings)+len(selector.Values) > 0 && p.limit.MaxPartCount != firstStepPartCount
 	return p.engine.dispatcher.PlanHeldUnits(ctx, p.epoch, selector)

@@ -56,7 +56,8 @@ func (s *RowSet) GetMemoryBytes() int64 {
 // ListChangedTimes returns ranges, in no order and possibly empty, outside which s has only the rows of other and all
 // of them. Both must be of one tenant, signal and list of services.
 func (s *RowSet) ListChangedTimes(other *RowSet) []model.TimeRange {
-	changed := []model.TimeRange{{Start: s.times.Start, End: other.times.Start}, {Start: other.times.End, End: s.times.End}}
+	changed := []model.TimeRange{{Start: s.times.Start, End: other.times.Start},
+		{Start: other.times.End, End: s.times.End}}
 	for _, pair := range [][2]*RowSet{{s, other}, {other, s}} {
 		for _, unit := range pair[0].units {
 			index, exists := slices.BinarySearchFunc(pair[1].units, unit, compareTimedUnits)
@@ -68,5 +69,5 @@ func (s *RowSet) ListChangedTimes(other *RowSet) []model.TimeRange {
 	return changed
 }
 
-// GetEvaluationCache returns the cache for what a query language derives from a RowSet. A key must depend on the tenant.
+// GetEvaluationCache returns the cache for what a query language derives from a RowSet. Keys include the tenant.
 func (e *Engine) GetEvaluationCache() *cache.Cache[xxh3.Uint128, any] { return e.evaluations }

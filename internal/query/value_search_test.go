@@ -22,7 +22,8 @@ func TestAttributeEqualitiesSelectTheSameRowsInParts(t *testing.T) {
 		store := scantest.NewStore(nil)
 		for _, value := range append([]any{[]byte("some bytes"), math.Inf(1)}, literals...) {
 			for _, row := range []blocktest.Row{
-				{"attr.order.id": value}, {"attr.order.id": []any{1, value}}, {"attr.order": map[string]any{"id": value}},
+				{"attr.order.id": value}, {"attr.order.id": []any{1, value}},
+				{"attr.order": map[string]any{"id": value}},
 				{"resource.order.id": value},
 			} {
 				row["time"], row["value"] = len(blocks)+1, 1.0
@@ -35,7 +36,8 @@ func TestAttributeEqualitiesSelectTheSameRowsInParts(t *testing.T) {
 		countRows := func(engine *Engine, filter Filter) (_ []Row, scannedCount int64) {
 			var statistics dispatch.Statistics
 			result, err := engine.Execute(dispatch.WithStatistics(t.Context(), &statistics), memorySnapshot, Request{
-				Signal: signal, End: model.Time(len(blocks) + 1), Filter: []Filter{filter}, Aggregates: []Aggregate{{Op: "count"}},
+				Signal: signal, End: model.Time(len(blocks) + 1), Filter: []Filter{filter},
+				Aggregates: []Aggregate{{Op: "count"}},
 			})
 			if err != nil {
 				t.Fatal(err)
@@ -55,8 +57,10 @@ func TestAttributeEqualitiesSelectTheSameRowsInParts(t *testing.T) {
 					if !reflect.DeepEqual(actual, expected) {
 						t.Errorf("signal=%s filter=%v: rows=%v, expected %v", signal, filter, actual, expected)
 					}
-					if signal != model.Metrics && filter.Op == OpEqual && literal == literals[0] && scannedCount > allCount/5 {
-						t.Errorf("signal=%s filter=%v: scanned_row_count=%d of %d", signal, filter, scannedCount, allCount)
+					if signal != model.Metrics && filter.Op == OpEqual && literal == literals[0] &&
+						scannedCount > allCount/5 {
+						t.Errorf("signal=%s filter=%v: scanned_row_count=%d of %d", signal, filter, scannedCount,
+							allCount)
 					}
 				}
 			}

@@ -36,7 +36,8 @@ func parseEncoded(data []byte, bodyCount int) (*Bodies, error) {
 var wordPatterns = []string{
 	`[0-9]{1,3}`, `[1-9][0-9]{0,6}`, `0[0-9]{2}`, `[0-9]{17,20}`, `[0-9a-f]{4}`, `[0-9a-f]{11}`,
 	`[0-9A-F]{12}`, `id_[0-9a-f]{10}`,
-	`[0-9]{7,9}`, `x[0-9]{6,8}`, `[0-9a-f]{8}`, `x[0-9]{0,2}`, `GET|POST|ab`, `[a-c_]{1,3}`, `[a-zA-Z0-9_]{7,40}`, `constant`,
+	`[0-9]{7,9}`, `x[0-9]{6,8}`, `[0-9a-f]{8}`, `x[0-9]{0,2}`, `GET|POST|ab`, `[a-c_]{1,3}`, `[a-zA-Z0-9_]{7,40}`,
+	`constant`,
 }
 
 // drawLines returns lines from a few statements, so that templates form, widen and conflict.

@@ -23,7 +23,7 @@ const (
 	entryGroupIndex                    // *kernel.GroupIndex: of a batch of chunks, or nil if it would be too large.
 	entryRequest                       // bool: see recordRequest.
 	entryHasReplicas                   // bool: whether any series of the tenant in the part has a replica label.
-	entryValueBlocks                   // []bool: by block, whether the filters of a part can have the values of a program.
+	entryValueBlocks                   // []bool: the result of part.Reader.MayContainValue.
 	entryPayload                       // []byte: the response to a task.
 )
 

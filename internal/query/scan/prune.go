@@ -55,7 +55,9 @@ func (w *worker) listPartChunks(
 
 // applyValueFilters removes the chunks that lack a value of p.valueSearches. A value can be frequent, so it reads
 // a filter on disk only if that costs a fraction of reading the chunks, and caches the result.
-func (w *worker) applyValueFilters(ctx context.Context, source *openedPart, p *Program, chunks []chunk) ([]chunk, error) {
+func (w *worker) applyValueFilters(
+	ctx context.Context, source *openedPart, p *Program, chunks []chunk,
+) ([]chunk, error) {
 	const probeBytesPerRow = 8
 	for _, search := range p.valueSearches {
 		rowCount := 0
@@ -76,7 +78,8 @@ func (w *worker) applyValueFilters(ctx context.Context, source *openedPart, p *P
 		if err != nil {
 			return nil, err
 		}
-		chunks = slices.DeleteFunc(chunks, func(c chunk) bool { return c.getInfo().HasIDKeys && !mayContain[c.blockIndex] })
+		chunks = slices.DeleteFunc(chunks,
+			func(c chunk) bool { return c.getInfo().HasIDKeys && !mayContain[c.blockIndex] })
 	}
 	return chunks, nil
 }

@@ -15,7 +15,9 @@ type RunClass [3]uint32
 
 // findClassHits returns a run with a selected row for each class that has one in chunks, among the runs that need no
 // points. Each round reads more runs of the classes without a hit, and most end in the first.
-func (s *runScan) findClassHits(ctx context.Context, chunks []chunk, selection *runSelection) ([]block.SeriesRun, error) {
+func (s *runScan) findClassHits(
+	ctx context.Context, chunks []chunk, selection *runSelection,
+) ([]block.SeriesRun, error) {
 	const growthFactor, concurrency = 16, 8
 	classify, isHit := s.ClassifyRuns(selection.withRuns(nil)), map[RunClass]bool{}
 	var hits []block.SeriesRun

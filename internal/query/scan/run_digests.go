@@ -47,7 +47,8 @@ func (s *runScan) scanDigests(
 			mayHaveStartTime := len(reader.ListBlocks()[blockIndex].FindColumns(block.ColumnStartTime)) > 0
 			for _, run := range selection.blocks[blockIndex].runs {
 				if selected, isExact := s.selectDigests(digests[position].FindRun(run)); isExact {
-					runs = append(runs, DigestedRun{SeriesRun: run, Digests: selected, MayHaveStartTime: mayHaveStartTime})
+					runs = append(runs, DigestedRun{SeriesRun: run, Digests: selected,
+						MayHaveStartTime: mayHaveStartTime})
 				}
 			}
 		}

@@ -70,7 +70,7 @@ func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]
 	selection, err := s.getSelection(ctx, whole.openedPart, s.ReduceKeys != nil && s.selectsAllBlocks(partState.chunks))
 	switch {
 	case err != nil:
-	case len(s.Units[whole.unitIndex].Blocks) == 0: // Otherwise the response that left the blocks unread had these results.
+	case len(s.Units[whole.unitIndex].Blocks) == 0: // Otherwise an earlier response had these results.
 		err = cmp.Or(addResult(selection.keysPartial, nil),
 			addResult(s.getScanResult(ctx, whole, func(ctx context.Context) ([]byte, error) {
 				return s.reduceWithoutPoints(ctx, partState.chunks, selection)

@@ -32,7 +32,7 @@ type RunSelector struct {
 	// ClassifyRuns returns the classifier, for one goroutine, of the runs with the dictionaries of table that need no
 	// points. Reduce then receives at least one of each class instead of all.
 	ClassifyRuns func(table *block.RunTable) func(block.SeriesRun) RunClass
-	// ReduceDigests is Reduce for those of runs whose digests suffice, which it marks. That must depend only on the run.
+	// ReduceDigests is Reduce for those of runs whose digests suffice, which it marks. Each run decides alone.
 	ReduceDigests func(table *block.RunTable, runs []DigestedRun) []byte
 	// ReduceKeys receives the keys of rows that are all in the request. It returns the result that these determine
 	// without their runs, and the GetDetail for the rest. The result of Reduce can be appended to its result.

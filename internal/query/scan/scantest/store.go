@@ -75,7 +75,8 @@ func (s *Store) AddMergedParts(layout part.Layout, blocks ...*block.Block) error
 	if err := input.AddPart(false, blocks...); err != nil {
 		return err
 	}
-	return part.Merge(context.Background(), []part.MergeInput{{Reader: input.readers[0]}}, part.MergeOptions{Layout: layout},
+	return part.Merge(context.Background(), []part.MergeInput{{Reader: input.readers[0]}},
+		part.MergeOptions{Layout: layout},
 		func(file part.File) error {
 			file.Data = slices.Clone(file.Data)
 			return s.addFile(false, file)
