@@ -55,8 +55,9 @@ func (r reader) analyzeFleet(ctx context.Context, previous *analysis.Record, may
 	analyzeThrough := func(ctx context.Context, endNanos int64) (*analysis.Content, error) {
 		return r.analyzeWindow(ctx, previous, endNanos, mayContinue)
 	}
-	// Beside a wide fault, the check of the newest cells would examine each of its victims again.
-	if end < defaultEnd || previous != nil && previous.CountEstablishedVictims() > smallScopeSize {
+	// Beside a wide fault, the check of the newest cells would examine each of its victims again. Before a slow search, it
+	// would cost more time than the open cell gains.
+	if end < defaultEnd || previous != nil && (previous.IsSearchSlow || previous.CountEstablishedVictims() > smallScopeSize) {
 		if isRepeated {
 			return nil, nil
 		}
