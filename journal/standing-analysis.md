@@ -91,6 +91,6 @@ In `first` and `cold`, the projection itself took 1.2 to 1.8 s, for the raw scan
 ## Open
 
 - A fleet-wide request with its own windows still asks every owner for totals, and the first request for a baseline slice scans rows.
-- The tick's longest steps are the explanation (0.8 to 2.9 s) and the screen (0.6 to 2 s). Both start anew in each tick. A fault of most services on starved nodes exceeded the earlier timeout of 20 s.
+- [Another entry](continued-ticks.md) has what a tick takes since it continues settled episodes.
 - There are no wide or tentative episodes. `Signs`, and the ended episodes of 26 hours, are the record's inputs for them.
 - The known bug `investigation_drift_in_large_fleet` is not fixed. Its test now runs a search, because the end of a tick's window hid it.

@@ -1,12 +1,12 @@
 // Package investigate traces the symptoms in a snapshot to ranked causes with evidence. docs/investigations.md
 // describes the method.
 //
-// This package does all I/O. Its subpackages are the steps, in this order: detect (with changepoint), callgraph,
-// localize, attribution and report. resultstore keeps the results.
+// This package and unfold do all reads. The other subpackages are the steps, in this order: detect (with changepoint),
+// callgraph, localize, attribution and report. resultstore keeps the results, and steptimer measures the steps.
 //
 // A request is answered in one of two ways, which share the report. A search runs all steps. A projection measures the
 // episodes of the snapshot's record (package analysis), which package analyzer has published from a search of the
-// fleet.
+// fleet, or as the continuation of one.
 //
 // Invariants:
 //   - A result is a function of the snapshot and the request, on every node.
