@@ -20,8 +20,8 @@ Only the last was built. The figures of the others are arithmetic.
 | A part with three locations | The mover repairs it. | A new kind in each rule of the mover, the drains and the backups. It would still need the distribution. |
 | **A file on every node** | Repair, drains and new nodes are one loop: fetch what the catalog lists, and delete the rest. | Each node writes each tenant's records, and keeps up to 720 of one while every tick is pinned. |
 
-Three fsynced copies in two zones precede the publication. Five nodes are asked, so the two slowest do not count. All others then fetch from those
-three, which spreads the sending, and the analyzer waits for at most 150 ms. Deletion needs no clock: the catalog accepts only an analysis of a
+Three fsynced copies in two zones precede the publication. Five nodes are asked, so the two slowest do not count. All others fetch from the
+analyzer meanwhile, which [no longer waits](continued-ticks.md#measurements) for them. Deletion needs no clock: the catalog accepts only an analysis of a
 recent epoch, so an unlisted file of an older one can never be published.
 
 ## Erasures delete

@@ -48,11 +48,12 @@ A continuation spends about 0.35 s on the screen, 0.25 s on its publication, and
 |---|---|
 | The previous record predicts the window of a tenant with under 10 minutes of records | One screen instead of two. It is most of the difference in the first row. |
 | The record is distributed while it is stored | Nothing that these runs show: a publication took 0.2 to 0.3 s in runs 4 and 5. |
+| The publication no longer waits up to 150 ms for all nodes to decode the record | Not measured. A request in the first moments of a record can wait for its node instead. |
 | Possible changes are parsed as their reads end, and phrases are looked up by their first letter | `BenchmarkListChanges`: 233 to 185 ms for 8,000 records, and the reads now share the processors. One parse had taken 0.5 s of a tick of 2.5 s. |
 | An owner scans the rows of its services concurrently | Not measured. Eight scans had followed each other on one owner. |
 | Beside a wide fault, no check of the newest cells, no second screen of its victims, and no search for their new series | Not measured at full size. In run 5, the first two took 1 to 3 s of such a tick. `wide,late`, seed 582001: the same grades in all 174 answers. |
 
-The hints and the last three rows are later than run 5.
+The hints and the last four rows are later than run 5.
 
 **Accuracy.** `bench/accuracy -suite families -seed 584001 -seeds 1 -added-services 70 -ticks 5m` replayed every tick, with a temporary patch that also searched at each continuation.
 Of 674 ticks whose first cause was over 80 s old, 526 were continuations, and 515 of those had exactly the causes of the search. In the other 11, from three cases, the search had one more. Those were not graded.

@@ -180,7 +180,7 @@ func (e *Engine) ListHypotheses(ctx context.Context, snapshot catalog.Snapshot, 
 	return found.incidents, err
 }
 
-// searchRequest runs the stages up to three times, and returns the last run, which has a result.
+// searchRequest runs the stages up to three times, and returns the last run. That of a request has a result.
 func (r reader) searchRequest(ctx context.Context, request Request, plan followUp) (search, error) {
 	ctx, stopReadAhead := withReadAhead(ctx)
 	defer stopReadAhead()
@@ -210,8 +210,9 @@ func (r reader) searchRequest(ctx context.Context, request Request, plan followU
 		}
 		last.stage.removeRefutedChanges(measurements)
 	}
-	last.analysis.Bounds = measurements
-	last.result, err = last.analysis.BuildResult()
+	if last.analysis.Bounds = measurements; !plan.isStanding() {
+		last.result, err = last.analysis.BuildResult()
+	}
 	return last, err
 }
 

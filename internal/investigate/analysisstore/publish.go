@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
@@ -23,8 +21,6 @@ const (
 	maxRequiredCopyCount = 3
 	// spareHolderCount further nodes get the file at once, so that the slowest ones delay no publication.
 	spareHolderCount = 2
-	// prefetchTimeout bounds the wait for the nodes to decode a record. The others continue after its publication.
-	prefetchTimeout = 150 * time.Millisecond
 )
 
 type storeRequest struct {
@@ -134,7 +130,8 @@ func (s *Store[Record]) handleStore(ctx context.Context, request storeRequest) (
 	return struct{}{}, err
 }
 
-// distributeRecord decodes file, and makes the other nodes fetch it from this one and do the same.
+// distributeRecord decodes file, and tells the other nodes to fetch it from this one and do the same. They have the time
+// of the commit and of the next seal for that, so it does not wait for them.
 func (s *Store[Record]) distributeRecord(ctx context.Context, id catalog.AnalysisID, file []byte) error {
 	cached, sizeBytes, err := s.decodeFile(file) // A record that cannot be decoded would fail every request.
 	if err != nil {
@@ -144,16 +141,15 @@ func (s *Store[Record]) distributeRecord(ctx context.Context, id catalog.Analysi
 	}
 	s.records.Put(id, cached, sizeBytes)
 	request := prefetchRequest{ID: id, Version: s.options.Version, Holders: []model.NodeID{s.options.Transport.Self().ID}}
-	ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
+	callContext := admission.DetachSlot(context.WithoutCancel(ctx))
 	for _, node := range s.listSources(nil) {
-		calls.Go(func() {
+		go func() {
+			ctx, cancel := context.WithTimeout(callContext, transferTimeout)
+			defer cancel()
 			// After a failure, Run or the first request fetches the record.
 			_, _ = rpc.Invoke[prefetchRequest, struct{}](ctx, s.options.Transport, node.Peer, rpc.Control, methodPrefetch, request)
-		})
+		}()
 	}
-	calls.Wait()
 	return nil
 }
 
