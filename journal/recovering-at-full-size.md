@@ -66,6 +66,30 @@ After `kill -9` of all nodes in run 4, ingest stayed below 1.7 million records a
 - **Batches without a leader were forwarded to all five voters ten times a second,** 750 MB/s in all. Half of the elections ended over 8 s after the start, and the last after 25 s. The callers of a node now share one search for each shard.
   In `TestCallsShareTheSearchForALeader`, 1,000 callers made 112,000 failed calls before, and make under 500.
 
+## Run 5, and the changes after it
+
+Run 5 (0486c840) had all of the above, and the other changes of the investigations. Each fault ran once, beside 200 users, with exact counts. Lags are those of one generator.
+
+| Fault | Runs 3 and 4 | Run 5 | Target |
+|---|---|---|---|
+| None: leaderships moved a minute | 7 to 20 | About 3 | |
+| A node has a tenth of its CPU time | Not run | p99 0.5 to 0.8 s against 0.4 s; lag 1 s | Twice; 20 s |
+| A zone is cut off | Lag 44 and 90 s; 25 to 78% refused | **For 100 s, lag up to 38 s, p99 16 to 27 s, and 14 refusals.** Then 0.5 s and 0.5 to 2.4 s. | 30 s; 2 s; none |
+| It returns | Lag 39 s; p99 12 to 28 s | Lag 1.5 s; p99 1.4 to 3.1 s while merges caught up | Normal after 60 s |
+| All restart | Lag still 70 s, and nearly all refused, after 3 minutes | Caught up after 115 s. **Refusals for 90 s.** | 2 minutes; 30 s |
+
+- **Investigations did not get their guaranteed share.** Nodes with over 100 waiting tasks gave them 0.2 to 0.4 slots instead of 0.75. A slot's holder waited 25 to 70 ms in Go's run queues after each 2 ms of work, and the guarantee had one slot.
+  On a node that is behind it now has eight, with turns of 8 ms. That alone raised the share in `BenchmarkShareOnASaturatedNode` only from 1.5% to 2.7%, because the wait after a grant still counted as slot time. Without that, it is 15.5 to 17.1%,
+  against 1.3 to 1.5% in three alternating runs. The guarantee is 19%. Ingest now loses up to that much while investigations have a backlog.
+- **The uploads were a burst, and did not replace the repairs.** 35 s after the cut, 7 GB of repairs and 11 GB of uploads lowered ingest to 3.6 million records a second, and doubled the backlog. The likely cause of the repairs is that one failed upload
+  made one pass copy everything. That now takes eight failures in a row, and the uploads have about half of the rate.
+- **Single batches waited 20 s, although no leader's mean lag exceeded 10 s.** A full queue refuses batches that have passed the test of age, so mostly old ones, and gave those up to 12 s of jitter. They now get the delay of their age.
+  That this explains the tail is an inference.
+- **One node won 12 elections after the restart,** and about 80 leaderships moved in the next minute. Decoding logs took 45% of the CPU time, and rollups lagged by up to 32 s. A node above its share now postpones its first campaigns by 2 s. In virtual time,
+  the largest count fell from 9 to 6, for a share of 3.
+
+Right answers 30 s after a restart remain out of reach. Every leader must first decode its unflushed log beside the senders' backlog, and each replica of the rollups needs the partials of all shards.
+
 ## Local checks
 
 Each ran once, on a machine with a load average of about 100.

@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"container/list"
+	"fmt"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/model"
@@ -231,8 +232,11 @@ func (l *QueueLimits) startTimeout() <-chan time.Time {
 	return time.After(l.Timeout)
 }
 
+// ErrQueueIsFull is in each result of NewRefusal.
+var ErrQueueIsFull = model.Errorf(model.CodeRateLimited, "exceeds a node's capacity")
+
 // NewRefusal returns the error for a waiter of tenant whose queue has delay.
 func (l *QueueLimits) NewRefusal(tenant string, delay time.Duration) error {
-	return model.Errorf(model.CodeRateLimited, "tenant=%q exceeds a node's capacity: its queue for %s has delay=%s",
-		tenant, l.Resource, delay.Round(time.Millisecond))
+	return fmt.Errorf("tenant=%q %w: its queue for %s has delay=%s", tenant, ErrQueueIsFull, l.Resource,
+		delay.Round(time.Millisecond))
 }

@@ -25,6 +25,11 @@ const (
 	// maxGuaranteedCredit is the idle time for which a class accumulates its guaranteed share. The longer one covers a
 	// burst of investigations.
 	maxGuaranteedCredit, maxInteractiveCredit = 50 * time.Millisecond, 500 * time.Millisecond
+	// On a node that is behind, a goroutine waits 25 to 100 ms in Go's run queues after each turn, so one slot would give an
+	// interactive class a twentieth of a processor. Its guaranteed share can then use behindSlotsPerProcessor, and each turn
+	// lasts behindTurnDuration, just below the 10 ms after which Go preempts it. maxBehindDebt limits their sum to that share.
+	behindSlotsPerProcessor           = 2
+	behindTurnDuration, maxBehindDebt = 8 * time.Millisecond, 100 * time.Millisecond
 )
 
 // IngestQueueLimits applies to each queue in which a batch waits.
@@ -144,6 +149,9 @@ func (s *scheduler) hasFreeSlotLocked(class Class, now time.Duration) bool {
 // beside them, so that it does not depend on how often they yield.
 func (s *scheduler) isBelowGuaranteeLocked(class Class, now time.Duration) bool {
 	queue := &s.classes[class]
+	if class.isInteractive() && s.isBehind.Load() {
+		return now >= queue.guaranteedAt && queue.held < behindSlotsPerProcessor*s.processorCount
+	}
 	if now < queue.guaranteedAt || queue.held*100 >= policies[class].guaranteedCPUPercent*s.sharedSlotCount {
 		return false
 	}
@@ -165,6 +173,9 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 	}
 	select {
 	case <-queuedWaiter.granted:
+		if target.request.class.isInteractive() && s.isBehind.Load() { // The wait for a processor uses none of the guarantee.
+			target.sliceStartNanos.Store(int64(s.getTime()))
+		}
 		return nil
 	case <-ctx.Done():
 		err = ctx.Err()
@@ -186,7 +197,11 @@ func (s *scheduler) acquire(ctx context.Context, target *slot) error {
 func (s *scheduler) reschedule(target *slot) {
 	switch class, now := target.request.class, int64(s.getTime()); {
 	case class.isInteractive():
-		if s.interactiveNanos.Load() < int64(sliceDuration) {
+		turnDuration := sliceDuration
+		if s.isBehind.Load() {
+			turnDuration = behindTurnDuration
+		}
+		if s.interactiveNanos.Load() < int64(turnDuration) {
 			return
 		}
 		s.interactiveNanos.Store(0)
@@ -248,14 +263,17 @@ func (s *scheduler) releaseLocked(target *slot, now time.Duration) {
 	queue.saturatedUntil = min(max(queue.saturatedUntil, now)+3*elapsedTime/time.Duration(2*s.sharedSlotCount),
 		now+maxSaturationLead)
 	if percent := policies[target.request.class].guaranteedCPUPercent; percent > 0 {
-		maxCredit := maxGuaranteedCredit
+		maxCredit, maxDebt := maxGuaranteedCredit, time.Duration(0)
 		if target.request.class.isInteractive() {
 			maxCredit = maxInteractiveCredit
 			s.interactiveNanos.Add(int64(elapsedTime))
+			if s.isBehind.Load() {
+				maxDebt = maxBehindDebt
+			}
 		}
 		// The upper bound keeps time that no other class needed from counting against the guarantee later.
 		repayment := elapsedTime * 100 / time.Duration(percent*s.sharedSlotCount)
-		queue.guaranteedAt = min(max(queue.guaranteedAt, now-elapsedTime-maxCredit), now) + repayment
+		queue.guaranteedAt = min(max(queue.guaranteedAt, now-elapsedTime-maxCredit), now+maxDebt) + repayment
 	}
 }
 

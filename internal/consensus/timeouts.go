@@ -114,6 +114,7 @@ type electionTimer struct {
 	campaignTick int // Zero until the timeout has passed.
 	// earlyCampaignTick is the one campaign of a restarted replica that does not wait for the timeout, or zero.
 	earlyCampaignTick int
+	hasYielded        bool // See yieldFirstCampaign.
 }
 
 // scheduleEarlyCampaign lets a group whose voters have all restarted elect a leader at once. The voters campaign in the
@@ -135,6 +136,26 @@ func (r *replica) postponeCampaign() {
 		delayTicks /= 2
 	}
 	r.timer.campaignTick = r.timer.tickCount + delayTicks + rand.IntN(delayTicks)
+}
+
+// yieldFirstCampaign postpones the first campaign after a start, if this node already leads more than its share. After a
+// restart of all, the first nodes would otherwise win three times their share, and have to decode all those logs.
+func (r *replica) yieldFirstCampaign() (isPostponed bool) {
+	const yieldTicks, minLeaderCount = 2 * electionTicks, 3
+	timer, leaderCount := &r.timer, 0
+	if timer.leaderNode != 0 || timer.hasYielded || !r.canCampaign() {
+		return false
+	}
+	for _, other := range r.host.replicas {
+		if other.leaderTerm != 0 {
+			leaderCount++
+		}
+	}
+	if leaderCount < minLeaderCount || leaderCount*len(r.membership.Members) <= len(r.host.replicas) {
+		return false
+	}
+	timer.hasYielded, timer.campaignTick, timer.earlyCampaignTick = true, timer.tickCount+yieldTicks, 0
+	return true
 }
 
 // chooseCampaignDelay returns the ticks from the timeout of the leader to the first campaign. The ranges do not overlap, so
@@ -169,6 +190,7 @@ func (r *replica) tickFollower() {
 	isPreferredFirstLeader := state.Term == bootstrapTerm && state.ReplicaID == 1
 	isSoleVoter := timer.leaderNode == 0 && slices.Equal(r.membership.listReplicaIDs(false), []uint64{state.ReplicaID})
 	isDue := (hasTimedOut && timer.tickCount >= timer.campaignTick) || timer.tickCount == timer.earlyCampaignTick
+	isDue = isDue && !r.yieldFirstCampaign()
 	if (isDue || ((isPreferredFirstLeader || isSoleVoter) && r.node.BasicStatus().RaftState != raft.StateCandidate)) &&
 		r.canCampaign() {
 		r.markDirty()

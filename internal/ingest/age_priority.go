@@ -1,11 +1,13 @@
 package ingest
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 )
 
@@ -41,20 +43,35 @@ func (p *agePriority) admitBatch(tenant string, batch batchAge, current pressure
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	lag := p.tenants[tenant].lag
-	priority := batch.getPriority(lag)
-	if current.level <= 0 || current.level < priority {
+	if current.level <= 0 || current.level < batch.getPriority(lag) {
 		if batch.isLive() {
 			p.addLagLocked(tenant, batch.lag)
 		}
 		return nil
 	}
-	refusal := model.AsError(current.newRefusal())
-	if batch.isLive() {
+	return batch.scheduleRetry(current.newRefusal(), lag)
+}
+
+// scheduleQueueRetry times the retry of an admitted batch that a queue has then refused with err, and returns any other err
+// unchanged. The jitter of retryJitters would delay the oldest batches most, because only those reach a full queue.
+func (p *agePriority) scheduleQueueRetry(tenant string, batch batchAge, err error) error {
+	if !errors.Is(err, admission.ErrQueueIsFull) {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return batch.scheduleRetry(err, p.tenants[tenant].lag)
+}
+
+// scheduleRetry returns err with the RetryAfter of a live batch. lag is the typical one.
+func (a batchAge) scheduleRetry(err error, lag time.Duration) error {
+	refusal := model.AsError(err)
+	if a.isLive() {
 		// lag includes the delays of earlier retries, so a wait for all of the difference would leave the leader idle at
-		// times. A batch that is older than is typical gets less jitter. batch.age bounds both terms as in an exponential
+		// times. A batch that is older than is typical gets less jitter. a.age bounds both terms as in an exponential
 		// backoff, because other senders can be late for their own reasons, and the pressure can be brief.
-		jitter := baseRetryJitter + time.Duration(float64(min(lag, batch.age, maxLagJitter))*min(2-2*priority, 1))
-		refusal.RetryAfter = max(min((lag-batch.age)/2, batch.age/2, ageSpread), minRetryAfter) + rand.N(jitter)
+		jitter := baseRetryJitter + time.Duration(float64(min(lag, a.age, maxLagJitter))*min(2-2*a.getPriority(lag), 1))
+		refusal.RetryAfter = max(min((lag-a.age)/2, a.age/2, ageSpread), minRetryAfter) + rand.N(jitter)
 		refusal.HasJitter = true
 	}
 	return refusal

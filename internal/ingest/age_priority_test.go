@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -54,6 +55,19 @@ func TestBackfillIsRefusedAtAnyPressure(t *testing.T) {
 	backfillCode, currentCode := getCode(priority.admitBatch("tenant", backfill, slight)), getCode(priority.admitBatch("tenant", current, slight))
 	if backfillCode != model.CodeRateLimited || currentCode != "" {
 		t.Errorf("codes are backfill=%q current=%q, expected a refusal of only the backfill", backfillCode, currentCode)
+	}
+}
+
+func TestOldBatchThatAQueueRefusesIsRetriedSoon(t *testing.T) {
+	var priority agePriority
+	old := batchAge{isKnown: true, age: time.Minute, lag: time.Minute}
+	refusal := model.AsError(priority.scheduleQueueRetry("tenant", old, admission.IngestQueueLimits.NewRefusal("tenant", time.Second)))
+	if refusal.Code != model.CodeRateLimited || !refusal.HasJitter || refusal.RetryAfter > minRetryAfter+baseRetryJitter {
+		t.Errorf("refusal=%+v, expected a retry within %s", refusal, minRetryAfter+baseRetryJitter)
+	}
+	rateRefusal := &model.Error{Code: model.CodeRateLimited, RetryAfter: time.Minute}
+	if delay := model.AsError(priority.scheduleQueueRetry("tenant", old, rateRefusal)).RetryAfter; delay != time.Minute {
+		t.Errorf("the refusal of a configured rate has retry_after=%s, expected 1m", delay)
 	}
 }
 

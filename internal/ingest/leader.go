@@ -62,7 +62,7 @@ func (s *Service) append(ctx context.Context, incomingBatch *routedBatch) (Resul
 			batch.BeforeWait = releaseSlot // What the batch waits for can be behind it in the queue.
 			batch.IsUrgent = isInternal(stream.Tenant)
 		}
-		return batch, err
+		return batch, s.priority.scheduleQueueRetry(stream.Tenant, age, err)
 	})
 	if err != nil {
 		return Result{}, err
@@ -108,7 +108,7 @@ func (s *Service) admitOnLeader(
 	if err := ticket.Reserve(2*int64(len(incomingBatch.Body)) + requestOverheadBytes); err != nil {
 		return err
 	}
-	return window.acquire(ctx, stream.Tenant)
+	return s.priority.scheduleQueueRetry(stream.Tenant, age, window.acquire(ctx, stream.Tenant))
 }
 
 func (s *Service) decode(

@@ -126,3 +126,31 @@ func TestNodeThatIsBehindKeepsItsLeadershipsThroughOneStall(t *testing.T) {
 		}
 	})
 }
+
+func TestNoNodeWinsThreeTimesItsShareAfterARestart(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		cluster := startZonedCluster(t)
+		countElections := func(member *simtest.Node) int {
+			log, err := os.ReadFile(member.LogFile)
+			requireSuccess(t, err)
+			return bytes.Count(log, []byte("became leader"))
+		}
+		previousCounts := map[string]int{}
+		for _, member := range cluster.Nodes {
+			member.Kill()
+		}
+		for _, member := range cluster.Nodes {
+			previousCounts[member.Name] = countElections(member)
+			member.Start()
+			time.Sleep(400 * time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		var counts []int
+		for _, member := range cluster.Nodes {
+			counts = append(counts, countElections(member)-previousCounts[member.Name])
+		}
+		if maxCount := 3*leadershipsPerNode - 1; slices.Max(counts) > maxCount {
+			t.Errorf("election_counts=%v, expected at most %d on a node", counts, maxCount)
+		}
+	})
+}

@@ -16,6 +16,9 @@ const (
 	// maxLoggedOutage is how long a voter is down before its shard stops retaining flushed entries. The voter then returns
 	// with a snapshot, instead of minutes of log that the saturated survivors of a zone outage would have to send.
 	maxLoggedOutage = 30 * time.Second
+	// Logged flushes are uploaded at one and a half times a node's flushes at the full load, or at the rate at which their
+	// backlog would take loggedBacklogTime. A burst would add to the lag of the senders.
+	loggedBytesPerNodeSecond, loggedBacklogTime = 9 << 20, time.Minute
 )
 
 // logRelease is how a logged flush lets its shard truncate the log. See catalog.Part.IsInLog.
@@ -29,6 +32,7 @@ const (
 
 // logReleasePolicy has the inputs of chooseLogRelease that are the same for all parts.
 type logReleasePolicy struct {
+	// canUpload outlasts a few failures, such as conflicts with merges. One pass without it would copy all flushes.
 	hasRunningErasure, canUpload, isCatchingUp bool
 	hasAbsentVoter                             map[model.ShardID]bool // See maxLoggedOutage.
 }
@@ -39,7 +43,7 @@ func (p *pass) buildLogReleasePolicy() logReleasePolicy {
 		hasRunningErasure: slices.ContainsFunc(state.ListErasures(), func(erasure catalog.Erasure) bool {
 			return erasure.IsRunning()
 		}),
-		canUpload:    p.bucket.IsWriteThrough() && p.uploadFailure.count == 0,
+		canUpload:    p.bucket.IsWriteThrough() && p.uploadFailure.count < maxUploadFailures,
 		isCatchingUp: p.isCatchingUp(), hasAbsentVoter: map[model.ShardID]bool{},
 	}
 	for _, shard := range state.ListShards() {
@@ -66,4 +70,17 @@ func (p *pass) chooseLogRelease(entry *catalog.Part) logRelease {
 		return releaseByUpload
 	}
 	return releaseByFiles
+}
+
+// planLoggedUploads starts the uploads of flushes, which are sorted from the oldest, because a log is truncated from its start.
+func (p *pass) planLoggedUploads(flushes []*catalog.Part) {
+	backlogBytes := sumSizes(flushes)
+	p.backlogBytes[reasonUpload] += backlogBytes
+	p.loggedBudget.replenish(p.startTime,
+		max(loggedBytesPerNodeSecond*int64(len(p.placement.Nodes)), backlogBytes/int64(loggedBacklogTime.Seconds())))
+	for _, entry := range flushes {
+		if !p.loggedBudget.isExhausted() && p.startUpload(entry) {
+			p.loggedBudget.consume(entry.SizeBytes)
+		}
+	}
 }

@@ -127,6 +127,23 @@ func TestNodesThatAreDownCountTowardACatchUp(t *testing.T) {
 	}
 }
 
+func TestLoggedFlushAwaitsItsUploadThroughAFewFailures(t *testing.T) {
+	c := newTestCluster(t, Options{MergeDelay: time.Minute}, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
+	entry := *c.flush(0, c.buildBlock("a", 0, 100))
+	ctx, setBehindNodes := c.startWithLoads()
+	entry.IsInLog = true
+	c.advanceTime(maxLogRetention + time.Second)
+	setBehindNodes(1, 2)
+	for failureCount, expected := range map[int]logRelease{0: releaseByUpload, 1: releaseByUpload, maxUploadFailures: releaseByFiles} {
+		c.countStartedJobs(ctx, func(p *pass) {
+			p.uploadFailure.count = failureCount
+			if p.logReleases = p.buildLogReleasePolicy(); p.chooseLogRelease(&entry) != expected {
+				t.Errorf("failure_count=%d: release=%d, expected %d", failureCount, p.chooseLogRelease(&entry), expected)
+			}
+		})
+	}
+}
+
 func TestAgeMovesWaitForACatchUpWithinTheirBound(t *testing.T) {
 	c := newTestCluster(t, longHotAge, repeatNode(3, nodeConfig{roles: hotAndWarm})...)
 	c.createRewrittenParts(1)

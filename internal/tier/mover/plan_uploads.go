@@ -26,8 +26,9 @@ const (
 // uploads succeed, or else an upgrade would copy all parts.
 func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
 	unplacedCount, isBusy, isSpare := 0, p.isCatchingUp(), p.thirdFilePolicy == bucket.SpareThirdFile
+	canUpload := p.bucket.IsWriteThrough() && p.uploadFailure.count == 0
 	for _, entry := range slices.Backward(diskParts) {
-		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && p.logReleases.canUpload) ||
+		if entry.HasObject() || entry.IsMerged || (entry.AwaitsUpload() && canUpload) ||
 			p.chooseLogRelease(entry) != releaseByFiles {
 			continue
 		}
@@ -56,9 +57,8 @@ func (p *pass) planThirdFiles(diskParts []*catalog.Part) {
 	}
 }
 
-// planUploads first adds the objects of logged flushes, from the oldest, because a log is truncated from its start. It
-// then adds the other missing objects, from the part that was committed last. Those of the restore point come first,
-// because no backup lists the others yet.
+// planUploads adds the objects of logged flushes, and then the other missing ones, from the part that was committed last.
+// Those of the restore point come first, because no backup lists the others yet.
 func (p *pass) planUploads(diskParts []*catalog.Part) {
 	if !p.bucket.IsWriteThrough() {
 		return
@@ -75,25 +75,31 @@ func (p *pass) planUploads(diskParts []*catalog.Part) {
 			p.leaseTime-entry.CreatedAt < min(p.options.MergeDelay, catalog.FlushUploadDelay) &&
 			(p.thirdFilePolicy != bucket.RequiredThirdFile || p.classifyFiles(entry).durableCount >= catalog.MaxFileCount)
 		isBeingReplaced := awaitsMerges && p.running[partKey{id: entry.ID}] != nil
-		if p.chooseLogRelease(entry) == releaseByUpload && !isBeingReplaced {
-			loggedFlushes = append(loggedFlushes, entry)
-		} else if entry.AwaitsUpload() && !isNewIndex || uploadsFlushes && point.AwaitsObject(entry) && !isBeingReplaced {
+		if entry.AwaitsUpload() && !isNewIndex || uploadsFlushes && point.AwaitsObject(entry) && !isBeingReplaced {
 			partsBySide[point.Includes(entry)] = append(partsBySide[point.Includes(entry)], entry)
+		} else if p.chooseLogRelease(entry) == releaseByUpload && !isBeingReplaced {
+			loggedFlushes = append(loggedFlushes, entry)
 		}
 	}
 	slices.Reverse(loggedFlushes)
-	for _, entry := range slices.Concat(loggedFlushes, partsBySide[true], partsBySide[false]) {
+	p.planLoggedUploads(loggedFlushes)
+	for _, entry := range slices.Concat(partsBySide[true], partsBySide[false]) {
 		p.backlogBytes[reasonUpload] += entry.SizeBytes
-		if !p.canStartUpload() {
-			continue
-		}
-		// The same move drops the files that the object makes superfluous, which saves a second verification.
-		keptFiles, files := entry.Locations, p.classifyFiles(entry)
-		if files.retainedCount == len(keptFiles) && !slices.ContainsFunc(keptFiles, p.isFileDown) {
-			keptFiles = p.selectBestFiles(files.listRetained(), placer.GetFileCountWithObject(entry.Kind, entry.GetTier()))
-		}
-		p.startMove(reasonUpload, newMoveToObject(entry, keptFiles))
+		p.startUpload(entry)
 	}
+}
+
+// startUpload reports whether the move has started. It also drops the files that the object makes superfluous, which saves
+// a second verification.
+func (p *pass) startUpload(entry *catalog.Part) bool {
+	if !p.canStartUpload() {
+		return false
+	}
+	keptFiles, files := entry.Locations, p.classifyFiles(entry)
+	if files.retainedCount == len(keptFiles) && !slices.ContainsFunc(keptFiles, p.isFileDown) {
+		keptFiles = p.selectBestFiles(files.listRetained(), placer.GetFileCountWithObject(entry.Kind, entry.GetTier()))
+	}
+	return p.startMove(reasonUpload, newMoveToObject(entry, keptFiles))
 }
 
 func (p *pass) canStartUpload() bool {

@@ -119,8 +119,9 @@ type planner struct {
 
 	rebalanceBudget, uploadBudget transferBudget
 	ageBudget, seriesBudget       transferBudget
-	uploadFailure                 failure // Counts the consecutive failures of all uploads.
-	hasBucketJobFailed            bool    // Of the last job with usesBucket that has ended.
+	loggedBudget                  transferBudget // See planLoggedUploads.
+	uploadFailure                 failure        // Counts the consecutive failures of all uploads.
+	hasBucketJobFailed            bool           // Of the last job with usesBucket that has ended.
 	// downSince has the lease time at which this node has first seen each node down or lost.
 	downSince map[model.NodeID]time.Duration
 }
