@@ -36,18 +36,21 @@ type ParseCache[Parsed any] struct {
 
 type slotTable[Parsed any] []atomic.Pointer[parsedEntry[Parsed]]
 
-// find returns the entry of data, or else the slot to store it in.
+// find returns the entry of data, or else the slot to store it in. Each probe of another entry is a CPU cache miss, so
+// hash also selects the first way to probe, and an entry is stored in the first free one.
 func (t slotTable[Parsed]) find(hash uint64, data []byte) (*parsedEntry[Parsed], *atomic.Pointer[parsedEntry[Parsed]]) {
 	ways := t[hash*parseCacheWayCount&uint64(len(t)-1):][:parseCacheWayCount]
-	destination := &ways[hash>>32%parseCacheWayCount]
-	for index := range ways {
-		if entry := ways[index].Load(); entry == nil {
-			destination = &ways[index]
+	var freeSlot *atomic.Pointer[parsedEntry[Parsed]]
+	firstWay := hash >> 32
+	for offset := range uint64(parseCacheWayCount) {
+		slot := &ways[(firstWay+offset)%parseCacheWayCount]
+		if entry := slot.Load(); entry == nil {
+			freeSlot = cmp.Or(freeSlot, slot)
 		} else if entry.hash == hash && bytes.Equal(entry.encoded, data) {
 			return entry, nil
 		}
 	}
-	return nil, destination
+	return nil, cmp.Or(freeSlot, &ways[firstWay%parseCacheWayCount])
 }
 
 type parsedEntry[Parsed any] struct {
