@@ -101,7 +101,7 @@ func (p *projection) listEndedSuspects() (suspects []suspect) {
 	for _, symptom := range p.record.Ended {
 		isListed := slices.ContainsFunc(suspects, func(other suspect) bool { return other.Service == symptom.Service })
 		if p.isLargeScope() && !p.request.Current.IsZero() && !isListed && isDefinite(symptom) &&
-			p.scope.Services[symptom.Service] != nil && !p.isMember(symptom.Service) &&
+			p.scope.Services[symptom.Service] != nil && !p.isMember(symptom.Service) && !p.isOfEndedOutage(symptom) &&
 			p.scope.Timeline.GetTimes(symptom.Cells).Overlaps(p.windows.current) &&
 			(len(p.episodes) == 0 || symptom.Evidence >= 2*detect.ClearEvidence) {
 			suspects = append(suspects, suspect{Service: symptom.Service, Evidence: symptom.Evidence})
@@ -140,7 +140,7 @@ func (p *projection) findSuspects(ctx context.Context) ([]suspect, error) {
 	case windows.baseline.IsEmpty() && (isLarge || windows.current.Start >= p.record.ObservedFromNanos):
 		return p.listRecordedSuspects(task.MinEvidence), nil
 	case isLarge:
-		totalsLayout := layOutTotals(windows, p.record.Current.End)
+		totalsLayout := p.skipEndedOutages(layOutTotals(windows, p.record.Current.End))
 		task.Argument, windows = wire.Marshal(totalsLayout), totalsLayout.getWindows()
 	default:
 		windows.current.End = min(windows.current.End, p.record.Current.End)
