@@ -113,6 +113,8 @@ type Incident struct {
 	// FailureRates is set for WideScenarios. It has the mean failures per second that the fault causes in each service
 	// directly, without retries and inherited failures. It is 0 for a service that suffers in another way.
 	FailureRates map[string]float64 `json:"-"`
+	// Segment is set for a fault of one canary, host or attribute value.
+	Segment *Segment `json:"-"`
 
 	faults   []hostFault
 	restarts []restart

@@ -22,11 +22,15 @@ func (p *incidentPlanner) addFault(scenario Scenario, target *service) {
 	cause := Cause{Service: target.name, Kind: "service"}
 	switch scenario {
 	case ScenarioCanaryRelease, ScenarioFullRelease:
-		version := p.addRelease(target, scenario == ScenarioFullRelease, p.times.Start, p.drawRequestFault(target))
+		change, firstRestart := p.drawRequestFault(target), len(p.incident.restarts)
+		version := p.addRelease(target, scenario == ScenarioFullRelease, p.times.Start, change)
+		p.setSegment(target, change, float64(len(p.incident.restarts)-firstRestart)/float64(len(target.hosts)))
 		cause.Kind, cause.Attributes = "release", map[string]string{"service.version": version}
 	case ScenarioBadHost:
 		badHost := drawElement(p.random, target.hosts)
-		p.applyFault(p.drawRequestFault(target), badHost)
+		change := p.drawRequestFault(target)
+		p.applyFault(change, badHost)
+		p.setSegment(target, change, 1/float64(len(target.hosts)))
 		cause.Kind, cause.Attributes = "host", map[string]string{"host.name": badHost.name}
 	case ScenarioBadZone, ScenarioCrossServiceZone:
 		zone := p.addZoneFault(target, scenario == ScenarioCrossServiceZone)
@@ -36,6 +40,7 @@ func (p *incidentPlanner) addFault(scenario Scenario, target *service) {
 		change.attribute = &attributeValue{attributeIndex: p.IntN(requestAttributeCount), valueIndex: uint16(p.IntN(3))}
 		p.applyFault(change, target.hosts...)
 		attribute := p.fleet.vocabulary.requestAttributes[change.attribute.attributeIndex]
+		p.setSegment(target, change, attribute.distribution.getProbability(int(change.attribute.valueIndex)))
 		cause.Kind, cause.Attributes = "attribute", map[string]string{
 			attribute.key: attribute.values[change.attribute.valueIndex],
 		}

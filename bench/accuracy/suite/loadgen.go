@@ -69,20 +69,20 @@ func generateLoad(
 		Current: client.Window{Start: start, End: end}, Baseline: client.Window{Start: start.Add(-length), End: start},
 	}}
 	times := model.TimeRange{Start: start.Add(-length - flushDelay).UnixNano(), End: now.UnixNano()}
-	return input, label, generateBatches(fleet, times, []*loadgen.Incident{incident}, input, func(batch *loadgen.Batch) bool {
+	generation := loadgen.GenerateOptions{Times: times, Incidents: []*loadgen.Incident{incident}}
+	return input, label, generateBatches(fleet, generation, input, func(batch *loadgen.Batch) bool {
 		return !label.IsLate || batch.Signal != lateSignal || batch.Watermark <= now.Add(-lag).UnixNano() ||
 			xxh3.HashString(batch.Service)%lateDivisor != 0 && batch.Service != incident.SymptomService
 	})
 }
 
-// generateBatches adds to input the batches of times for which hasArrived is true.
+// generateBatches adds to input the batches of options for which hasArrived is true.
 func generateBatches(
-	fleet *loadgen.Fleet, times model.TimeRange, incidents []*loadgen.Incident, input *store.Input,
-	hasArrived func(*loadgen.Batch) bool,
+	fleet *loadgen.Fleet, options loadgen.GenerateOptions, input *store.Input, hasArrived func(*loadgen.Batch) bool,
 ) error {
 	const maxBatchBytes = 1 << 20
 	lastIndexes := map[store.Stream]int{}
-	options := loadgen.GenerateOptions{Times: times, Incidents: incidents, WorkerCount: 1}
+	options.WorkerCount = 1
 	_, err := fleet.Generate(context.Background(), options, func(batch *loadgen.Batch) error {
 		if !hasArrived(batch) {
 			return nil

@@ -98,7 +98,7 @@ var Names = []string{
 	"families", "triggers", "null", "named", "large", "ambiguous", "late", "invariance", "recorded", "scoped", "fleet",
 	"shortened", "injected", "loadgen", "cluster", "sources", "heldout-faults", "heldout-triggers", "heldout-null",
 	"timing", "young", "young-fleet", "quiet",
-	"wide", "young-wide", "outages",
+	"wide", "young-wide", "outages", "segments",
 }
 
 func (o Options) listSuite(name string) ([]Case, error) {
@@ -145,6 +145,8 @@ func (o Options) listSuite(name string) ([]Case, error) {
 		return o.listOutages(0), nil
 	case "young-wide":
 		return o.listOutages(o.Age), nil
+	case "segments":
+		return o.listSegmentFaults(), nil
 	case "outages":
 		return o.listGenerated(family.Outages), nil
 	case "heldout-faults":

@@ -83,8 +83,8 @@ func (o *outage) generateCase(
 	}
 	input := &store.Input{Now: o.now, Watermarks: map[store.Stream]time.Time{}, TickTimes: o.tickTimes}
 	times := model.TimeRange{Start: o.start.UnixNano(), End: o.now.UnixNano()}
-	err = generateBatches(o.fleet, times, slices.Concat(o.earlierIncidents, o.incidents), input,
-		func(*loadgen.Batch) bool { return true })
+	options := loadgen.GenerateOptions{Times: times, Incidents: slices.Concat(o.earlierIncidents, o.incidents)}
+	err = generateBatches(o.fleet, options, input, func(*loadgen.Batch) bool { return true })
 	return input, o.drawQuestions(), err
 }
 
@@ -93,8 +93,10 @@ func (o *outage) planIncidents(scenario loadgen.Scenario) error {
 	const secondIncidentDelay, minReleaseAge = 30 * time.Second, 60 * time.Second
 	if scenario == scenarioSimultaneous {
 		for range 4 + o.IntN(6) {
-			if err := o.planLocalIncident(o.onset, simulation.DrawElement(o.Random, loadgen.ScenarioSlowDependency,
-				loadgen.ScenarioSlowDependency, loadgen.ScenarioFailingDependency, loadgen.ScenarioCPUExhaustion)); err != nil {
+			local := simulation.DrawElement(o.Random, loadgen.ScenarioSlowDependency, loadgen.ScenarioSlowDependency,
+				loadgen.ScenarioFailingDependency, loadgen.ScenarioCPUExhaustion)
+			options := loadgen.IncidentOptions{Scenario: local, AffectsAllSignals: true}
+			if err := o.planLocalIncident(options, o.onset, o.isInBusyService); err != nil {
 				return err
 			}
 		}
@@ -112,7 +114,8 @@ func (o *outage) planIncidents(scenario loadgen.Scenario) error {
 	})
 	o.incidents = append(o.incidents, incident)
 	if onset := o.onset.Add(secondIncidentDelay); err == nil && o.now.Sub(onset) >= minReleaseAge && o.DrawBool(0.8) {
-		return o.planLocalIncident(onset, loadgen.ScenarioCanaryRelease)
+		options := loadgen.IncidentOptions{Scenario: loadgen.ScenarioCanaryRelease, AffectsAllSignals: true}
+		return o.planLocalIncident(options, onset, o.isInBusyService)
 	}
 	return err
 }
@@ -137,14 +140,15 @@ func (o *outage) planEarlierIncidents(scenarios ...loadgen.Scenario) error {
 	return nil
 }
 
-// planLocalIncident adds a fault of a busy service that neither calls the service of another one nor is called by it.
-// It adds none if no draw gives such a service.
-func (o *outage) planLocalIncident(onset time.Time, scenario loadgen.Scenario) error {
+// planLocalIncident adds a fault that isSuitable, of a service that neither calls the service of another one nor is
+// called by it. It adds none if no draw gives such a fault.
+func (o *outage) planLocalIncident(
+	options loadgen.IncidentOptions, onset time.Time, isSuitable func(*loadgen.Incident) bool,
+) error {
 	const maxDrawCount = 100
 	for range maxDrawCount {
-		incident, err := o.fleet.PlanIncident(loadgen.IncidentOptions{
-			Scenario: scenario, Seed: o.Uint64(), Onset: model.Time(onset.UnixNano()), AffectsAllSignals: true,
-		})
+		options.Seed, options.Onset = o.Uint64(), model.Time(onset.UnixNano())
+		incident, err := o.fleet.PlanIncident(options)
 		if err != nil {
 			return err
 		}
@@ -152,14 +156,19 @@ func (o *outage) planLocalIncident(onset time.Time, scenario loadgen.Scenario) e
 		isRelated := func(other *loadgen.Incident) bool {
 			return other.FailureRates == nil && (o.callsAny(faulty, other) || o.callsAny(o.listFaultyServices(other), incident))
 		}
-		isBusy := func(service loadgen.ServiceInfo) bool { return service.RequestRate >= minFaultyRequestRate }
-		if !loadgen.IsSharedComponent(incident.Causes[0].Service) && slices.ContainsFunc(faulty, isBusy) &&
+		if !loadgen.IsSharedComponent(incident.Causes[0].Service) && isSuitable(incident) &&
 			!slices.ContainsFunc(o.incidents, isRelated) {
 			o.incidents = append(o.incidents, incident)
 			break
 		}
 	}
 	return nil
+}
+
+func (o *outage) isInBusyService(incident *loadgen.Incident) bool {
+	return slices.ContainsFunc(o.listFaultyServices(incident), func(service loadgen.ServiceInfo) bool {
+		return service.RequestRate >= minFaultyRequestRate
+	})
 }
 
 // listFaultyServices returns the services in whose own spans the local incident acts.
