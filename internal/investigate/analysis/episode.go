@@ -84,6 +84,7 @@ func (c *Content) TrackEpisodes(previous *Record, retests []*Content, retainedFr
 			c.ObservedFromNanos = min(previous.ObservedFromNanos, c.Current.Start)
 		}
 	}
+	searches := append([]*Content{c}, retests...)
 	for _, retest := range retests {
 		for _, episode := range retest.Episodes {
 			if slices.ContainsFunc(c.ListMissingEpisodes(previous), episode.continues) && !c.hasContinuation(episode) {
@@ -91,16 +92,20 @@ func (c *Content) TrackEpisodes(previous *Record, retests []*Content, retainedFr
 			}
 		}
 	}
+	for _, episode := range earlier {
+		if !episode.HasEnded && c.canKeep(episode) && findEnd(episode, searches) == 0 {
+			c.removeDilutedContinuation(episode)
+		}
+	}
 	c.assignIDs(earlier)
 	var ended []*Episode
 	for _, episode := range slices.DeleteFunc(slices.Clone(earlier), c.hasContinuation) {
-		switch endNanos := findEnd(episode, append([]*Content{c}, retests...)); {
+		switch endNanos := findEnd(episode, searches); {
 		case episode.HasEnded:
 			ended = append(ended, episode)
 		case endNanos != 0:
 			ended = append(ended, endEpisode(episode, endNanos))
-		case episode.FoundCount >= minEstablishedCount && episode.MissedCount < maxMissedCount &&
-			episode.Times.End >= c.Current.Start && !episode.isYoung():
+		case c.canKeep(episode):
 			missed := trimFindings(episode)
 			missed.Times.End, missed.MissedCount = c.Current.End, episode.MissedCount+1
 			c.Episodes = append(c.Episodes, missed)
@@ -115,6 +120,38 @@ func (c *Content) TrackEpisodes(previous *Record, retests []*Content, retainedFr
 			c.ObservedFromNanos = max(c.ObservedFromNanos, min(episode.Times.End, c.Current.Start))
 		}
 	}
+}
+
+// canKeep reports whether episode, an ongoing one of the previous tick, goes on although the search of c lacks it.
+func (c *Content) canKeep(episode *Episode) bool {
+	return episode.FoundCount >= minEstablishedCount && episode.MissedCount < maxMissedCount &&
+		episode.Times.End >= c.Current.Start && !episode.isYoung()
+}
+
+// removeDilutedContinuation removes the only episode of c that continues earlier, if that hasLostSegmentOf it.
+func (c *Content) removeDilutedContinuation(earlier *Episode) {
+	continues := func(episode *Episode) bool { return episode.continues(earlier) }
+	index := slices.IndexFunc(c.Episodes, continues)
+	if index >= 0 && c.Episodes[index].hasLostSegmentOf(earlier) && !slices.ContainsFunc(c.Episodes[index+1:], continues) {
+		c.Episodes = slices.Delete(c.Episodes, index, index+1)
+	}
+}
+
+// hasLostSegmentOf reports whether e blames the whole service of which earlier blames one attribute value, and its spans
+// are no worse. The sample of e has then had too few bad requests. A fault that spreads beyond the value grows.
+func (e *Episode) hasLostSegmentOf(earlier *Episode) bool {
+	const maxGrowth = 2
+	diagnosis, known := e.Diagnosis, earlier.Diagnosis
+	if known.Separator == nil || known.Shared != nil || diagnosis.Kind != attribution.KindService ||
+		diagnosis.Service != known.Service {
+		return false
+	}
+	return !slices.ContainsFunc(diagnosis.Links, func(link localize.Link) bool {
+		return link.IsTraceable() && link.Evidence >= detect.ClearEvidence &&
+			!slices.ContainsFunc(known.Links, func(other localize.Link) bool {
+				return other.Service == link.Service && other.Kind == link.Kind && link.Effect <= maxGrowth*other.Effect
+			})
+	})
 }
 
 // assignIDs gives each of c.Episodes the ID of the one of earlier that it continues, or else a new one. If an episode

@@ -14,6 +14,13 @@ import (
 // runTick returns the record that follows previous. Each of faults is an episode: its cause, and then its other
 // members.
 func runTick(previous *Record, faults ...[]string) *Record {
+	content := newContent(previous, faults...)
+	content.TrackEpisodes(previous, nil, 0)
+	return NewRecord(content)
+}
+
+// newContent returns the outcome of the search of runTick.
+func newContent(previous *Record, faults ...[]string) *Content {
 	const tickNanos, onsetNanos = int64(10 * time.Second), int64(time.Hour)
 	end := onsetNanos + tickNanos
 	if previous != nil {
@@ -34,8 +41,35 @@ func runTick(previous *Record, faults ...[]string) *Record {
 			Diagnosis: &attribution.Diagnosis{Candidate: candidate, Service: services[0]},
 		})
 	}
-	content.TrackEpisodes(previous, nil, 0)
-	return NewRecord(content)
+	return content
+}
+
+func TestAnEpisodeKeepsItsSegmentUnlessItGrowsOrTheSegmentStaysAway(t *testing.T) {
+	runFailureTick := func(previous *Record, separator *attribution.Separator, effect float64) *Record {
+		content := newContent(previous, []string{"cart"})
+		diagnosis := content.Episodes[0].Diagnosis
+		if diagnosis.Kind, diagnosis.Separator = attribution.KindService, separator; separator != nil {
+			diagnosis.Kind = attribution.KindAttribute
+		}
+		symptom := diagnosis.Links[0]
+		symptom.Signal, symptom.Kind, symptom.Effect, symptom.Evidence = model.Traces, detect.Failures, effect, 20
+		content.TrackEpisodes(previous, nil, 0)
+		return NewRecord(content)
+	}
+	var established *Record
+	for range minEstablishedCount {
+		established = runFailureTick(established, &attribution.Separator{Values: []any{"merchant-1"}}, 3)
+	}
+	for effect, expectedCount := range map[float64]int{4: maxMissedCount, 30: 0} {
+		record, count := runFailureTick(established, nil, effect), 0
+		for ; record.Episodes[0].Diagnosis.Separator != nil && count <= maxMissedCount; count++ {
+			record = runFailureTick(record, nil, effect)
+		}
+		if count != expectedCount || len(record.Episodes) != 1 || record.Episodes[0].ID != established.Episodes[0].ID {
+			t.Errorf("effect=%g: the segment outlasted tick_count=%d, expected %d; episodes=%+v", effect, count, expectedCount,
+				record.Episodes)
+		}
+	}
 }
 
 func TestAnEpisodeKeepsItsIDWhenItsCauseMovesAndWhenItSplits(t *testing.T) {
