@@ -29,8 +29,10 @@ func (a *detectionStage) selectDetailedServices() []string {
 		}
 		return a.scope.Services[name].Score
 	}
+	segmentSuspects := a.selectSegmentSuspects()
 	names := a.scope.SelectServices(func(service *detect.Findings) bool {
-		isSuspect := service.Score >= detect.MinSuspectScore && !a.outage.IsRepresented(service.Service)
+		isSuspect := (service.Score >= detect.MinSuspectScore || slices.Contains(segmentSuspects, service.Service)) &&
+			!a.outage.IsRepresented(service.Service)
 		return isSuspect || isRequested(service.Service)
 	})
 	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(getScore(right), getScore(left)) })

@@ -15,19 +15,22 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 	examineOutcomes := func(ctx context.Context) error {
 		return (&outcomeStage{details.scopeReader, details.gaps, details.findObservedStart()}).examineOutcomes(ctx)
 	}
-	for _, step := range [...]func(context.Context) error{
-		details.boundMissingTraffic, details.examineScope, details.waitIfDegraded,
-		onsets.weighLosses, verification.verifyBusiestInstances,
-		verification.weighRawRecords, verification.weighClientErrors, onsets.dateOnsets,
-		dependencies.examineDependencies, named.examineNamedSymptom, details.waitIfDegraded,
-		examineOutcomes, queues.measureQueueDelays,
-		queues.measureTransitTimes, queues.weighQueueRecurrences, onsets.weighDailyRecurrences,
-		onsets.weighEarlierEpisodes,
-	} {
-		if err := step(ctx); err != nil {
-			return nil, err
-		}
+	if err := runSteps(ctx, details.boundMissingTraffic, details.examineScope, details.waitIfDegraded); err != nil {
+		return nil, err
 	}
+	segments := &segmentStage{scopeReader: details.scopeReader}
+	segments.planReads()
+	if err := admission.CallAll(ctx, func(ctx context.Context) error {
+		return runSteps(ctx, onsets.weighLosses, verification.verifyBusiestInstances,
+			verification.weighRawRecords, verification.weighClientErrors, onsets.dateOnsets,
+			dependencies.examineDependencies, named.examineNamedSymptom, details.waitIfDegraded,
+			examineOutcomes, queues.measureQueueDelays,
+			queues.measureTransitTimes, queues.weighQueueRecurrences, onsets.weighDailyRecurrences,
+			onsets.weighEarlierEpisodes)
+	}, segments.readSegments); err != nil {
+		return nil, err
+	}
+	segments.confirmSymptoms()
 	details.confirmGrossFailures()
 	onsets.removeUndatedSymptoms()
 	details.addComparisonOmissions()
@@ -55,6 +58,16 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 		return endedSymptoms, details.discoverCalls(ctx)
 	}
 	return endedSymptoms, nil
+}
+
+// runSteps runs steps in order, and stops at the first error.
+func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitIfDegraded takes the turn of a search that will read raw records, because it has degradation to explain.

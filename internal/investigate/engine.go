@@ -118,6 +118,7 @@ func NewEngine(options EngineOptions) (e *Engine) {
 		overviewStep.register(e)
 		traceRead.register(e)
 		contrastRead.register(e)
+		segmentRead.register(e)
 		answeredCallsRead.register(e)
 		queryRead.register(e)
 		callsRead.register(e)

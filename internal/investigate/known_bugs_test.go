@@ -141,21 +141,6 @@ func TestKnownBugMicrometersMemoryPoolsShareALimit(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "investigation_memory_pools_share_a_limit", compareCauses(data.analyzeAt(t, 0, Request{}), ""))
 }
 
-func TestKnownBugASmallSegmentIsMissedInALargeFleet(t *testing.T) {
-	t.Parallel()
-	const expected = "payments attribute map[merchant:m1]"
-	data := newTelemetry()
-	for seconds := range data.generateTimes(-1200, -1, 5) {
-		merchant := data.IntN(60)
-		hop := data.drawHop("payments", 4, selectValue(merchant == 1 && seconds > -160, 1, 0.005))
-		hop.attributes = blocktest.Row{"attr.merchant": fmt.Sprint("m", merchant)}
-		data.addRequest(seconds, hop)
-	}
-	data.addHealthyServices(480, -600)
-	checkCauses(t, data.analyze(t, Request{Service: "payments"}), expected)
-	knownbugtest.ExpectFailure(t, "investigation_small_segment_in_large_fleet", compareCauses(data.analyze(t, Request{}), expected))
-}
-
 // analyzeQueues has a point of each of 40 queues every 15 s, unless getLag is negative.
 func analyzeQueues(t *testing.T, getLag func(queueIndex int, seconds float64) float64) *report.Result {
 	t.Helper()

@@ -41,6 +41,7 @@ func (a *contrastStage) contrastCandidate(
 		return err
 	})
 	if err == nil {
+		contrast = a.preferSegment(candidate, contrast)
 		verifyMechanisms(mechanisms, instances, contrast)
 	}
 	return contrast, err

@@ -3,6 +3,7 @@ package investigate
 import (
 	"github.com/epochstore/epochstore/internal/coverage"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/outage"
@@ -41,6 +42,8 @@ type scopeReader struct {
 	followUp followUp
 	// historyStart is the start of the first cell of the screen with a record of the scope. examineScope sets it.
 	historyStart int64
+	// segments has, by service, those that the segmentStage has found.
+	segments map[string]*attribution.Segment
 }
 
 // screenStage chooses the windows and the services for a request, and reads their health.

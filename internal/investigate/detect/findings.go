@@ -423,7 +423,7 @@ func (d *detector) addSymptom(symptom Symptom, shift changepoint.Shift, maxSever
 	if !symptom.NeedsOnset {
 		d.findings.Score = max(d.findings.Score, shift.GetStrength())
 	}
-	if max(shift.Evidence, symptom.EvidenceIfTraced) < d.minTraceableEvidence && !symptom.isTooRecent() &&
+	if max(shift.Evidence, symptom.EvidenceIfTraced) < d.getMinTraceableEvidence(&symptom) && !symptom.isTooRecent() &&
 		!shift.CanBeChronic && !symptom.canJoinOnset() {
 		return false
 	}

@@ -237,7 +237,8 @@ func (d *detector) examineShare(spans *stratum, kind Kind, test changepoint.Test
 		getCount = getRejectionCount
 	}
 	shares := d.fillMeans(spans.cells, getCount)
-	if spans.Peer == "" || kind != Failures { // The few failed calls of several callers can add up.
+	// The few failed calls of several callers can add up, and the failures of all requests can be those of a segment.
+	if kind != Failures || spans.Peer == "" && !spans.isOfAllRequests() {
 		test = d.limitSearch(test, spans.peerCount)
 	}
 	shift := d.Timeline.Scan(shares, test)

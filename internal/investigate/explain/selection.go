@@ -153,7 +153,9 @@ func (i *Incident) compareWithCause(scope *localize.Scope, cause *Incident, feat
 	hasOwnMechanism := best.Separator != nil || best.Rollout != nil && !isDeadline ||
 		best.Mechanism != nil && localize.IsLocal(best.Mechanism)
 	// Traces can set a fault apart, however small it is beside the other.
-	isDistinct := len(i.CallPaths) > 0 && (hasOwnMechanism || i.Contrast.Degradation == 1 && !i.IsProvisional() ||
+	// Without a call path, only an attribution.Segment gives a symptom of spans a separator.
+	isLocated := len(i.CallPaths) > 0 || i.GetSymptom().IsTraceable() && best.Separator != nil && i.Contrast.Degradation == 1
+	isDistinct := isLocated && (hasOwnMechanism || i.Contrast.Degradation == 1 && !i.IsProvisional() ||
 		i.CallPaths[0].Kind == detect.Failures && !isDeadline && i.Contrast.GetEvidence() > changepoint.MinEvidence)
 	isCaller := slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == i.Service })
 	ratio := cause.measureSize() / max(i.measureSize(), 0.01)
@@ -163,7 +165,7 @@ func (i *Incident) compareWithCause(scope *localize.Scope, cause *Incident, feat
 		raise(parameters.Weakness, compressValue(ratio))
 		raise(parameters.Reaction, convertBool(isConcurrent && !hasOwnMechanism)/2)
 	}
-	if len(i.CallPaths) == 0 && i.GetSymptom().IsTraceable() {
+	if !isLocated && i.GetSymptom().IsTraceable() {
 		raise(parameters.Reaction, 1)
 	}
 	switch {

@@ -190,3 +190,14 @@ func joinClauses(clauses []string, conjunction string) string {
 	}
 	return strings.Join(clauses, "")
 }
+
+// describeFleetLimit returns the detection limit of a list of the causes of a large fleet, which can lack small faults.
+func (a *Analysis) describeFleetLimit() []string {
+	const minServiceCount = 128
+	if a.Scope.Root != "" || len(a.Scope.Services) < minServiceCount {
+		return nil
+	}
+	return []string{fmt.Sprintf("Among %d services, the smallest detectable fault has about %d bad requests, and %.1f%% of "+
+		"those of its service or host. A request about one service can show a smaller one.", len(a.Scope.Services),
+		detect.ComputeMinBadCount(len(a.Scope.Services)), 100*detect.FailureTest.MinDifference)}
+}

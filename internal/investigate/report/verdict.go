@@ -88,6 +88,8 @@ func (a *Analysis) BuildResult() (*Result, error) {
 		append(undecidedReleases, a.listChangeEvents(diagnoses)...))
 	if len(result.Causes) == 0 {
 		a.Notes = append(a.Notes, a.describeBaselineReleases()...)
+	} else {
+		a.Notes = append(a.Notes, a.describeFleetLimit()...)
 	}
 	scope := a.summarizeCoverage()
 	reason := cmp.Or(a.findInconclusiveReason(), a.findUncoveredRecovery(scope.coveredThrough))
