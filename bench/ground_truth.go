@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/client"
@@ -23,6 +24,9 @@ const (
 	// minWideOverlap the least time for that.
 	plainFailureCount = 30
 	minWideOverlap    = 5 * time.Second
+	// plainSegmentCount is the expected bad requests from which the fault of a loadgen.Segment must be found. Below it,
+	// the actual number is often within what chance gives in one of thousands of services.
+	plainSegmentCount = 10
 	neverRequired     = time.Duration(math.MaxInt64)
 )
 
@@ -35,6 +39,11 @@ type injectedFault struct {
 }
 
 func (f *injectedFault) isWide() bool { return f.FailureRates != nil }
+
+// isTooSparse reports whether f is that of a segment, and has under plainSegmentCount expected bad requests in overlap.
+func (f *injectedFault) isTooSparse(overlap time.Duration) bool {
+	return f.Segment != nil && f.Segment.GetBadRate()*overlap.Seconds() < plainSegmentCount
+}
 
 func (f *injectedFault) hasEnded(now time.Time) bool { return !f.end.IsZero() && f.end.Before(now) }
 
@@ -101,6 +110,8 @@ type expectation struct {
 	required []loadgen.Cause
 	// optional causes are in scope, but too young, too sparse or over. Any verdict is then correct.
 	optional []loadgen.Cause
+	// sparse causes are optional only because they have too few bad requests.
+	sparse []loadgen.Cause
 	// tolerated causes are wide faults that have ended recently, or that can change the traffic into the scope. An
 	// answer without them must be that of a healthy scope.
 	tolerated []loadgen.Cause
@@ -133,9 +144,12 @@ func (t groundTruth) getExpectation(request plannedRequest, now time.Time) (expe
 		if !request.Symptom.IsZero() {
 			minOverlap = fault.ownMinOverlap
 		}
-		if overlap, canName := getOverlap(fault.injectedFault, request, now); overlap > minOverlap {
+		switch overlap, canName := getOverlap(fault.injectedFault, request, now); {
+		case overlap > minOverlap && !fault.isTooSparse(overlap):
 			expected.required = append(expected.required, fault.Causes[0])
-		} else if canName {
+		case overlap > minOverlap:
+			expected.optional, expected.sparse = append(expected.optional, fault.Causes[0]), append(expected.sparse, fault.Causes[0])
+		case canName:
 			expected.optional = append(expected.optional, fault.Causes[0])
 		}
 	}
@@ -163,8 +177,21 @@ func (t groundTruth) hasHealthyVerdict(result client.Investigation, now time.Tim
 	})
 }
 
+// omitsSparseCause reports whether result lacks a cause that is optional only because it has too few bad requests.
+func (t groundTruth) omitsSparseCause(request plannedRequest, result client.Investigation, now time.Time) bool {
+	return request.earlierResult == nil && slices.ContainsFunc(t.getExpectation(request, now).sparse,
+		func(cause loadgen.Cause) bool { return !slices.ContainsFunc(result.Causes, cause.MatchesReported) })
+}
+
+// statesDetectionLimit reports whether result says that a small fault can be missing from it.
+func statesDetectionLimit(result client.Investigation) bool {
+	hasLimit := func(text string) bool { return strings.Contains(text, "smallest detectable") }
+	return result.Verdict == client.VerdictInconclusive || hasLimit(result.Summary) || slices.ContainsFunc(result.Gaps, hasLimit)
+}
+
 // checkAnswer requires every required cause, and no cause in a service without an expected one that the answer names
-// correctly. An answer without a cause needs an optional cause or hasHealthyVerdict.
+// correctly. An answer without a cause needs an optional cause or hasHealthyVerdict. One without a sparse cause
+// must state its detection limit.
 func (t groundTruth) checkAnswer(request plannedRequest, result client.Investigation, now time.Time) error {
 	if request.earlierResult != nil {
 		return compareBodies(*request.earlierResult, result)
@@ -181,6 +208,9 @@ func (t groundTruth) checkAnswer(request plannedRequest, result client.Investiga
 			unexpectedCauses = append(unexpectedCauses,
 				fmt.Sprintf("%s in %s: %s", reported.Kind, reported.Service, reported.Summary))
 		}
+	}
+	if !statesDetectionLimit(result) {
+		missing = append(missing, slices.DeleteFunc(expected.sparse, isNamed)...)
 	}
 	if len(missing)+len(unexpectedCauses) == 0 &&
 		(len(result.Causes)+len(expected.optional) > 0 || t.hasHealthyVerdict(result, now)) {

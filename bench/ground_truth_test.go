@@ -110,3 +110,25 @@ func TestIncidentsAreRequiredExactlyInTheScopesThatContainThem(t *testing.T) {
 		}
 	}
 }
+
+func TestASparseFaultIsOptionalOnlyInAnAnswerThatStatesItsDetectionLimit(t *testing.T) {
+	load, err := planWorkload(t, "--window 3m --incidents 3")
+	if err != nil {
+		t.Fatal(err)
+	}
+	host, found := load.faults[2], newResult(client.VerdictCauseFound, load.faults[0].Causes[0], load.faults[1].Causes[0])
+	host.Segment = &loadgen.Segment{RequestRate: 1, Share: 0.2, ErrorProbability: 0.25}
+	limited := found
+	limited.Gaps = []string{"The smallest detectable fault has about 7 bad requests."}
+	for _, testCase := range []struct {
+		age       time.Duration
+		result    client.Investigation
+		isCorrect bool
+	}{{3 * time.Minute, limited, true}, {3 * time.Minute, found, false}, {4 * time.Minute, limited, false}} {
+		request, truth := plannedRequest{drawnAt: host.start.Add(testCase.age)}, newGroundTruth(load)
+		err := truth.checkAnswer(request, testCase.result, request.drawnAt)
+		if (err == nil) != testCase.isCorrect || err == nil && !truth.omitsSparseCause(request, testCase.result, request.drawnAt) {
+			t.Errorf("age=%s, gaps=%q: err=%v, expected is_correct=%t", testCase.age, testCase.result.Gaps, err, testCase.isCorrect)
+		}
+	}
+}

@@ -40,6 +40,8 @@ type measurement struct {
 	timing     serverTiming
 	outcome    outcome
 	err        error // Set unless the outcome is outcomeCorrect.
+	// omitsSparseCause is that of groundTruth, for outcomeCorrect.
+	omitsSparseCause bool
 }
 
 // getLatency returns infinity if the outcome is worse than worstOutcome.
@@ -96,6 +98,8 @@ func (b *mainJob) checkMeasurement(m *measurement) {
 			m.request.earlierResult == nil {
 			m.outcome = outcomeLagging
 		}
+	} else {
+		m.omitsSparseCause = b.requests.truth.omitsSparseCause(m.request, m.result, m.answeredAt)
 	}
 }
 

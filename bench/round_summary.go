@@ -29,6 +29,8 @@ type round struct {
 	WrongCount   int `json:"wrong_count"`
 	RefusedCount int `json:"refused_count"`
 	FailedCount  int `json:"failed_count"`
+	// SparseMissCount is the correct answers that omit a fault with too few bad requests.
+	SparseMissCount int `json:"sparse_miss_count"`
 
 	Kinds        []kindSummary      `json:"kinds,omitempty"`
 	Steps        []stepSummary      `json:"steps,omitempty"`
@@ -84,6 +86,9 @@ func summarizeMeasurements(measurements []measurement, usage clusterUsage) round
 	for _, m := range measurements {
 		if *counters[m.outcome]++; m.err != nil && *counters[m.outcome] <= maxLoggedProblems {
 			log.Printf("  %.1500v", m.err)
+		}
+		if m.omitsSparseCause {
+			r.SparseMissCount++
 		}
 		sendDelays = append(sendDelays, convertToMilliseconds(m.sendDelay))
 		byKind[m.request.kind] = append(byKind[m.request.kind], m)
@@ -183,9 +188,9 @@ func summarizeLastRequests(measurements []measurement) lastRequests {
 
 func (r round) String() string {
 	return fmt.Sprintf("%s; p99 scoped %.0f ms, fleet-wide %.0f, correct %.0f; "+
-		"%d correct, %d lagging, %d wrong, %d refused, %d failed; %s",
+		"%d correct (%d of them without a sparse fault), %d lagging, %d wrong, %d refused, %d failed; %s",
 		r.All, r.Scoped.P99, r.FleetWide.P99, r.Correct.P99,
-		r.CorrectCount, r.LaggingCount, r.WrongCount, r.RefusedCount, r.FailedCount, r.Usage)
+		r.CorrectCount, r.SparseMissCount, r.LaggingCount, r.WrongCount, r.RefusedCount, r.FailedCount, r.Usage)
 }
 
 func formatCounts(counts map[string]float64) string {
