@@ -83,9 +83,14 @@ func (o *outage) generateSegmentCase(
 	}
 	o.services = o.fleet.ListServices()
 	o.onset = o.now.Add(-time.Duration(o.DrawLogUniform(75, 200)) * time.Second).Truncate(time.Second)
+	isSuitable := func(incident *loadgen.Incident) bool {
+		return family.hasIncident(incident) && !slices.ContainsFunc(o.incidents, func(other *loadgen.Incident) bool {
+			return replacesCanary(incident, other) || replacesCanary(other, incident)
+		})
+	}
 	for range segmentFaultCount {
 		options := loadgen.IncidentOptions{Scenario: family.scenario}
-		if err := o.planLocalIncident(options, o.onset, family.hasIncident); err != nil {
+		if err := o.planLocalIncident(options, o.onset, isSuitable); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -106,6 +111,12 @@ func (o *outage) generateSegmentCase(
 	times := model.TimeRange{Start: o.onset.Add(-outageHistory).UnixNano(), End: o.now.UnixNano()}
 	options := loadgen.GenerateOptions{Times: times, Incidents: o.incidents, ConstantRate: true}
 	return input, questions, generateBatches(o.fleet, options, input, func(*loadgen.Batch) bool { return true })
+}
+
+// replacesCanary reports whether a harmless release of incident can restart the hosts of the bad one of other.
+func replacesCanary(incident, other *loadgen.Incident) bool {
+	return other.Scenario == loadgen.ScenarioCanaryRelease && slices.ContainsFunc(incident.HarmlessReleases,
+		func(release loadgen.Release) bool { return release.Service == other.Causes[0].Service })
 }
 
 // buildSegmentLabel requires the incident at requiredIndex, and permits the others.
