@@ -24,7 +24,7 @@ That has no callers of a faulty service, and no noise of the others. Each seed h
 A fifth of the benchmark's requests are fleet-wide, so about 9% would be wrong. One missed incident of twelve makes all of those wrong: three of the eight seeds have
 22 of the 24. Each has a merchant or seller with a small share of a service at 5 to 6 requests a second. Where that was counted, it had 7 and 13 failed requests
 of about 800. The rollups have no attributes, and the totals are within chance among 480 services. Reading the spans of every service was not tried.
-That is `investigation_small_segment_in_large_fleet`, whose expected failure is `TestKnownBugASmallSegmentIsMissedInALargeFleet`. `investigation_few_bad_requests` has the misses among thousands.
+[A breakdown of weak signs](../small-segments.md) has since fixed that. `investigation_few_bad_requests` has the misses among thousands.
 
 With 4,000 services (four seeds, before the fixes only), 31 of 32 fleet-wide answers and 5 of 48 scoped ones were wrong. Those services have 1 to 3 requests
 a second. In two seeds whose records were counted, the missed incidents had 9 to 16 failures, 11 to 53 slow spans, or no bad span at all among 12 calls.
