@@ -24,6 +24,7 @@ const (
 	entryRequest                       // bool: see recordRequest.
 	entryHasReplicas                   // bool: whether any series of the tenant in the part has a replica label.
 	entryValueBlocks                   // []bool: the result of part.Reader.MayContainValue.
+	entryDigests                       // digestResult.
 	entryPayload                       // []byte: the response to a task.
 )
 

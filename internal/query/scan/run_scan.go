@@ -79,7 +79,7 @@ func (s *runScan) scanIndex(ctx context.Context, whole *chunk, addResult func([]
 		err = addResult(s.reduceWithoutPoints(ctx, partState.chunks, selection))
 	}
 	if err == nil && s.ReduceDigests != nil {
-		selection, err = s.scanDigests(ctx, partState.chunks, selection, addResult)
+		selection, err = s.scanDigests(ctx, whole, selection, addResult)
 	}
 	if err != nil {
 		return err
