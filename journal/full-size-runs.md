@@ -93,3 +93,42 @@ In the deep call graph even a healthy fleet is slow, because scopes have up to 2
 
 **Question.** Do cheaper ticks, projections of healthy scopes and named symptoms, forwarding, and the rule for late records meet the required p99? And do they end the loop of run 4, with a slow node,
 without a zone, after a restart, and in wide faults?
+
+**Result** (0486c840, seeds 601 and 607). The 6.2 and 4.3 billion records of both systems were counted exactly.
+
+| 200 requests | p99 of each round, s | Wrong |
+|---|---|---|
+| `first` | 2.5 | 57 |
+| `own` | 1.2, 1.0, 1.2 | 50, 46, 44 |
+| `default` | 0.81, 0.74, 0.71 | 41, 42, 45 |
+| `cold` | 1.6, 1.5, 1.6 | 40 each |
+| `cold`, with the baseline older than the warm tier | 2.0, 1.3, 1.3 | 0 |
+| `mixed` | 0.89, 1.2, 1.2 | 30, 31, 31 |
+| `symptoms` | 4.1, 6.4, 4.2 | 0 |
+| 2,000 users, two periods | 0.60, 0.44 | 1,437 of 7,995 |
+
+**Every fleet-wide answer of the first 4 minutes lacked one of the twelve incidents,** a merchant whose requests took 68 ms instead of 15. For over a minute the record also lacked two slow canaries.
+Scoped searches found all three, and those searches were 19 of the last 20 requests of a warm round. So a record that misses a weak fault costs both accuracy and the p99.
+
+| With 200 users | Senders' largest lag | Refused or failed | p99 of each 20 s |
+|---|---|---|---|
+| Healthy | 1 s | 0 | 0.4 to 0.8 s |
+| Four busy loops at a higher priority on one node, for 50 s | 1 s | 0 | 0.5 to 0.8 s |
+| The first 100 s without a zone | 39 s | 14 of 1,994 | 16 s or more |
+| The next 80 s | 2 s, after 13 at their start | 0 | 0.5 to 3.2 s |
+| 100 s from its return | 2 s | 0 | 1.4 to 3.1 s |
+| A crash of all nodes | 53 s, and under 1 s after 115 s | 770 of 2,065 in the first 100 s | 2.8 s after 140 s |
+
+| Wide faults, 200 mixed requests | p99, s | Right | First right answer: scoped, fleet-wide |
+|---|---|---|---|
+| Before any | 2.8 | 200 | |
+| `shared_database`, after 15, 30, 60 and 100 s | 4.6, 2.6, 2.3, 5.8 | 200, 198, 200, 200 | 8 s, 15 s |
+| 2 minutes after its end | 13 | 190 | |
+| `dns`, after 15, 60 and 100 s | 32, 12, 2.7 | 78, 197, 195 | 17 s, 39 s |
+
+None was refused. Ticks took 4 to 8 s and 5 cores during the database's fault, and 11 to 22 s and 7 cores during that of DNS.
+
+## Run 6
+
+**Question.** With weak faults adopted from requests and broken down by attribute, are fleet-wide answers right, and the warm rounds under 1 s? Do the first 100 s without a zone improve, if investigations get their share
+of the processors? And what do 2 s fsyncs, and wide faults of a zone and of authentication, cost? None of those three has run at this size.
