@@ -252,7 +252,7 @@ func (p *projection) measureEpisodes(ctx context.Context) (*report.Result, searc
 	case len(further.plans)+len(newest.services) > 0 && !p.isLargeScope():
 		return nil, reasonFurtherCause, nil // A search of the whole scope ranks the causes, and costs little more.
 	}
-	p.omissions = append(p.omissions, further.omissions...)
+	p.notes, p.omissions = append(p.notes, further.notes...), append(p.omissions, further.omissions...)
 	projected := p.buildProjectedAnalysis(append(plans, further.plans...))
 	projected.NewestChange = newest.describe()
 	result, err := projected.BuildResult()

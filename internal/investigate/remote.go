@@ -54,6 +54,9 @@ type servicesTask struct {
 	OmitsDetails bool `cbor:"25,keyasint,omitempty"`
 	// IsOngoing is the bounds.Options.IsOngoing of the boundsStep.
 	IsOngoing bool `cbor:"27,keyasint,omitempty"`
+	// ListsAllRegressions makes the suspectStep return also the services with a sign, and those whose totals reach
+	// MinEvidence, but whose symptoms reach only the threshold of one service.
+	ListsAllRegressions bool `cbor:"28,keyasint,omitempty"`
 	// isReadOnce keeps the cells from displacing others in the cache of the rollups.
 	isReadOnce bool
 	// Argument is the task of an ownedRead.

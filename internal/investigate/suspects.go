@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/investigate/analysis"
+	"github.com/epochstore/epochstore/internal/investigate/bounds"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/report"
 	"github.com/epochstore/epochstore/internal/investigate/steptimer"
@@ -31,8 +32,8 @@ type suspect struct {
 
 // furtherCauses is the outcome of the searches of suspects.
 type furtherCauses struct {
-	plans     []*report.CausePlan
-	omissions []string
+	plans            []*report.CausePlan
+	notes, omissions []string
 	// lacksBaseline means that a large part of the scope has no records in the baseline.
 	lacksBaseline bool
 }
@@ -46,7 +47,12 @@ func (p *projection) searchSuspects(ctx context.Context) (further furtherCauses,
 	if further.lacksBaseline = p.lacksBaseline(suspects); further.lacksBaseline {
 		return further, nil
 	}
-	suspects = slices.Concat(slices.DeleteFunc(suspects, p.isExplained), p.listEndedSuspects(), p.namedSuspects)
+	if suspects = slices.DeleteFunc(suspects, p.isExplained); p.vouchesForBaseline() {
+		if suspects, further.notes, err = p.removeWeakSuspects(ctx, suspects); err != nil {
+			return further, err
+		}
+	}
+	suspects = slices.Concat(suspects, p.listEndedSuspects(), p.namedSuspects)
 	slices.SortFunc(suspects, func(left, right suspect) int {
 		return cmp.Or(cmp.Compare(right.Evidence, left.Evidence), cmp.Compare(left.Service, right.Service))
 	})
@@ -80,6 +86,43 @@ func (p *projection) searchSuspects(ctx context.Context) (further furtherCauses,
 		}
 	}
 	return further, nil
+}
+
+// vouchesForBaseline reports whether p can be no_anomaly for a large scope against a baseline. The record has never
+// compared that one, so neither its signs nor the threshold of the scope may hide a regression.
+func (p *projection) vouchesForBaseline() bool {
+	return len(p.episodes) == 0 && p.isLargeScope() && !p.windows.baseline.IsEmpty()
+}
+
+// removeWeakSuspects replaces the suspects below the threshold of the scope by a note, unless their change is gross.
+func (p *projection) removeWeakSuspects(ctx context.Context, suspects []suspect) (_ []suspect, notes []string, _ error) {
+	task, results := p.planBounds(), map[string]*bounds.Result{}
+	task.Services = nil
+	for _, candidate := range suspects {
+		if candidate.Evidence < detect.ComputeMinEvidence(len(p.scope.Services)) {
+			task.Services = append(task.Services, candidate.Service)
+		}
+	}
+	slices.Sort(task.Services)
+	if len(task.Services) > 0 && p.isFleetWide { // measureScopeHealth checks those of another scope.
+		if err := p.readBounds(ctx, task, results); err != nil {
+			return nil, nil, err
+		}
+	}
+	names := slices.DeleteFunc(slices.Clone(task.Services), func(name string) bool {
+		return results[name] != nil && len(results[name].Changes) > 0
+	})
+	if len(names) > 0 {
+		subject := names[0] + " is"
+		if len(names) > 1 {
+			subject = fmt.Sprintf("%d services, such as %s, are", len(names), names[0])
+		}
+		notes = []string{fmt.Sprintf("%s worse than in the baseline. Among %d services that can be chance; "+
+			"a request about %s would decide.", subject, len(p.scope.Services), names[0])}
+	}
+	return slices.DeleteFunc(suspects, func(candidate suspect) bool {
+		return slices.Contains(names, candidate.Service)
+	}), notes, nil
 }
 
 // lacksBaseline reports whether so many services cannot be compared that only a search states the gaps. An episode's
@@ -125,7 +168,7 @@ func (p *projection) hasCause(plan *report.CausePlan, others []*report.CausePlan
 
 // isExplained reports whether an episode accounts for candidate, or the analysis has judged it by the same threshold.
 func (p *projection) isExplained(candidate suspect) bool {
-	hasSigns, graph := len(p.record.Signs[candidate.Service]) > 0, &p.scope.Graph
+	hasSigns, graph := len(p.record.Signs[candidate.Service]) > 0 && !p.vouchesForBaseline(), &p.scope.Graph
 	return candidate.LacksBaseline || p.scope.Services[candidate.Service] == nil || p.isMember(candidate.Service) ||
 		hasSigns && (p.isLargeScope() || slices.ContainsFunc(graph.ListCallees(candidate.Service), p.isMember)) ||
 		candidate.IsAbsence && slices.ContainsFunc(graph.ListUpstream(candidate.Service), p.isMember)
@@ -142,6 +185,7 @@ func (p *projection) findSuspects(ctx context.Context) ([]suspect, error) {
 	case isLarge:
 		totalsLayout := p.skipEndedOutages(layOutTotals(windows, p.record.Current.End))
 		task.Argument, windows = wire.Marshal(totalsLayout), totalsLayout.getWindows()
+		task.ListsAllRegressions = p.vouchesForBaseline()
 	default:
 		windows.current.End = min(windows.current.End, p.record.Current.End)
 	}
@@ -180,7 +224,10 @@ var suspectStep = remoteStep[suspect]{"investigate.suspects.1", reader.examineSu
 // the services whose totals differ there.
 func (r reader) examineSuspects(ctx context.Context, task servicesTask) (suspects []suspect, err error) {
 	if len(task.Argument) > 0 {
-		totalsTask := servicesTask{Services: task.Services, Partitions: task.Partitions, MinEvidence: task.MinEvidence}
+		totalsTask := servicesTask{
+			Services: task.Services, Partitions: task.Partitions, MinEvidence: task.MinEvidence,
+			ListsAllRegressions: task.ListsAllRegressions,
+		}
 		if err := wire.Unmarshal(task.Argument, &totalsTask.Layout); err != nil {
 			return nil, err
 		}
@@ -196,6 +243,9 @@ func (r reader) examineSuspects(ctx context.Context, task servicesTask) (suspect
 		if err != nil || len(task.Services) == 0 {
 			return suspects, err
 		}
+	}
+	if task.ListsAllRegressions {
+		task.MinEvidence, task.ListsAllRegressions = detect.ComputeMinEvidence(1), false
 	}
 	encodedFindings, err := detailStep.run(r, ctx, task)
 	if err != nil {

@@ -34,7 +34,7 @@ func (r reader) compareTotals(ctx context.Context, task servicesTask) ([]finding
 	}
 	current := task.Layout.getWindows().current
 	isJudged := func(service string) bool {
-		return record != nil && (len(record.Signs[service]) > 0 ||
+		return record != nil && (len(record.Signs[service]) > 0 && !task.ListsAllRegressions ||
 			slices.ContainsFunc(record.Episodes, func(episode *analysis.Episode) bool {
 				return episode.Times.Overlaps(current) && episode.HasMember(service)
 			}))
