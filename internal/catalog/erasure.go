@@ -66,7 +66,7 @@ type Erasure struct {
 	// MasksResults is true from the last scan of ErasingRows on if that reads the rows of GetResultSelector. It is false
 	// before model.Version060.
 	MasksResults bool `cbor:",omitempty"`
-	// LabelMatches is what that scan has found.
+	// LabelMatches is what that scan has found, and the copying rules since the start.
 	LabelMatches redact.LabelMatches `cbor:",omitzero"`
 
 	ErasureCounts

@@ -24,7 +24,8 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.PublishAnalysis != nil || c.Unarchive != nil || c.Recover.discardsLog() || c.Flush.needsVersion070() {
 		return model.Version070
 	}
-	if c.Erasure != nil && c.Erasure.Progress != nil && len(c.Erasure.Progress.LabelMatches.Rules) > 0 {
+	if e := c.Erasure; e != nil && (e.Progress != nil && len(e.Progress.LabelMatches.Rules) > 0 ||
+		e.Begin != nil && len(e.Begin.LabelMatches.Rules) > 0) {
 		return model.Version070
 	}
 	if c.LateBatches != nil || c.Recover != nil && c.Recover.LaterRules != nil || c.Erasure.needsVersion060() ||

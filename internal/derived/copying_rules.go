@@ -17,7 +17,10 @@ var (
 		`\b(label_replace|label_join|count_values)\b|\|\s*(json|logfmt|pattern|regexp|unpack|label_format)\b`)
 	// cuttingTemplateExpression matches the functions whose result can be a part of a value, which no search finds.
 	cuttingTemplateExpression = regexp.MustCompile(`\{\{[^}]*(\b(reReplaceAll|slice|stripPort|stripDomain)\b|%\.\d+s)`)
-	templateExpression        = regexp.MustCompile(`\{\{`)
+	// joiningTemplateExpression matches a label whose value becomes a part of a longer word, which no search finds either.
+	joiningTemplateExpression = regexp.MustCompile(
+		`[\pL\pN]\{\{[^}]*[lL]abels|[lL]abels[^}]*\}\}([\pL\pN]|\{\{[^}]*[lL]abels)`)
+	templateExpression = regexp.MustCompile(`\{\{`)
 )
 
 // ListCopyingRules returns the names of the rules that read a signal of selector, and can change a value into one that
@@ -46,7 +49,7 @@ func ListCopyingRules(files []catalog.RuleFile, selector *catalog.Selector, prom
 
 func canCopyValues(rule *rulefile.Rule) bool {
 	return copyingQueryExpression.MatchString(rule.Expr) || hasMatch(rule.Annotations, cuttingTemplateExpression) ||
-		rule.Alert != "" && hasMatch(rule.Labels, templateExpression)
+		hasMatch(rule.Annotations, joiningTemplateExpression) || rule.Alert != "" && hasMatch(rule.Labels, templateExpression)
 }
 
 func hasMatch(texts map[string]string, expression *regexp.Regexp) bool {

@@ -150,6 +150,7 @@ func (s *Service) prepare(ctx context.Context, request Request) (catalog.Erasure
 		RevokesSnapshots: request.RevokesSnapshots, StartedAt: s.state.GetNewestEpoch().SealedAt,
 	}
 	erasure.RuleDigest = computeRuleDigest(request.Rules)
+	erasure.LabelMatches = s.findCopyingRules(&selector, masker) // The copies outlast a rule that is deleted meanwhile.
 	erasure.HasMatchRules = slices.ContainsFunc(request.Rules, func(rule redact.Rule) bool { return rule.Attribute == "" })
 	for index, rule := range request.Rules {
 		switch {

@@ -35,23 +35,28 @@ func (s *step) reportRuleFiles(ctx context.Context) error {
 	return nil
 }
 
-// reportCopyingRules records the result of Options.ListCopyingRules.
+// findCopyingRules returns the result of Options.ListCopyingRules, whose names masker has masked.
+func (s *Service) findCopyingRules(selector *catalog.Selector, masker *redact.Masker) redact.LabelMatches {
+	names := s.options.ListCopyingRules(selector)
+	if len(names) > 0 && s.state.GetClusterVersion() < model.Version070 { // Release 0.6.0 would ignore Rules.
+		return redact.LabelMatches{Derived: []string{"(any that a rule derives)"}}
+	}
+	for index, name := range names {
+		names[index] = masker.MaskNote(name)
+	}
+	return redact.LabelMatches{}.Union(redact.LabelMatches{Rules: names})
+}
+
+// reportCopyingRules records the copying rules that were added since the start of the erasure.
 func (s *step) reportCopyingRules(ctx context.Context) error {
-	names := s.options.ListCopyingRules(&s.erasure.Selector)
-	if len(names) == 0 {
+	if len(s.options.ListCopyingRules(&s.erasure.Selector)) == 0 {
 		return nil
 	}
 	masker, err := s.getMasker(ctx, &s.erasure)
 	if err != nil {
 		return err
 	}
-	for index, name := range names {
-		names[index] = masker.MaskNote(name)
-	}
-	known, found := s.erasure.LabelMatches, redact.LabelMatches{Rules: names}
-	if s.state.GetClusterVersion() < model.Version070 { // Release 0.6.0 would ignore Rules.
-		found = redact.LabelMatches{Derived: []string{"(any that a rule derives)"}}
-	}
+	known, found := s.erasure.LabelMatches, s.findCopyingRules(&s.erasure.Selector, masker)
 	if all := known.Union(found); slices.Equal(all.Rules, known.Rules) && slices.Equal(all.Derived, known.Derived) {
 		return nil
 	}

@@ -82,3 +82,29 @@ func TestErasureIsIncompleteUntilTheCopiesOfRulesAreErased(t *testing.T) {
 		c.checkFiles()
 	})
 }
+
+// The copy is inside a longer word, so only the rule shows that it can exist.
+func TestErasureNamesACopyingRuleThatIsDeletedWhileItRuns(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := startCluster(t, startBucket(t))
+		c.sendGauge(map[string]any{"account": "acct778899", "namespace": "shop"})
+		putRule := func(rule string) {
+			content := `groups: [{name: g, interval: 5s, rules: [` + rule + `]}]`
+			_, err := c.PutRuleFile(t.Context(), "rules", "", []byte(content))
+			requireSuccess(t, err)
+		}
+		putRule(`{record: by_key, expr: 'sum by (key) (label_join(depth, "key", "", "namespace", "account"))'}`)
+		waittest.WaitUntil(t, waitTimeout, "the rule has recorded its series", func() bool {
+			return strings.Contains(c.listSeries("by_key"), "shopacct778899")
+		})
+		erasure, err := c.StartErasure(t.Context(), client.ErasureRequest{
+			ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Attribute: "account"}},
+		})
+		requireSuccess(t, err)
+		putRule(`{record: total, expr: 'sum(depth)'}`)
+		erasure = c.waitForErasure(erasure.ID, "its end", func(erasure client.Erasure) bool { return !erasure.IsRunning() })
+		if !strings.Contains(strings.Join(erasure.Remaining, "\n"), "rules=[by_key]") {
+			t.Errorf("erasure=%+v, expected an incomplete one that names the rule", erasure)
+		}
+	})
+}
