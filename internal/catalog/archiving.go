@@ -26,7 +26,9 @@ func (c *contents) findArchiveGroup(part *Part) (_ ArchiveGroup, isArchivable bo
 		!part.GetAbsence().precedes(c.epochs[0].Number) {
 		return 0, false
 	}
-	if part.BeginEpoch <= c.epochs[0].Number {
+	// An unarchived part has no BeginEpoch, although a pin can exclude its rows.
+	isExcluded := c.ClusterVersion >= model.Version070 && part.getWholeEpoch() > c.epochs[0].Number
+	if part.BeginEpoch <= c.epochs[0].Number && !isExcluded {
 		return 0, true
 	}
 	if c.ClusterVersion < model.Version060 || len(part.Segments) == 0 || part.BeginEpoch > c.findOldestLayoutEpoch() {

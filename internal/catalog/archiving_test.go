@@ -28,6 +28,15 @@ func TestPartsOnBothSidesOfAPinShareNoManifestFile(t *testing.T) {
 	if pinned, newest := f.countPlannedRows(epoch), f.countPlannedRows(f.state.GetNewestEpoch()); pinned != 1 || newest != 2 {
 		t.Errorf("the pin has row_count=%d and the newest epoch %d, expected 1 and 2", pinned, newest)
 	}
+
+	// An unarchived part has the BeginEpoch of its manifest file, which is zero.
+	manifest := f.state.ListParts(func(part *Part) bool { return part.Kind == Manifest })[0]
+	f.mustApply(Command{Unarchive: &ArchiveCommand{Inputs: []Part{*later}, Manifest: *manifest}})
+	unarchived := f.state.ListParts(func(part *Part) bool { return part.ID > manifest.ID })[0]
+	f.mustApply(Command{Archive: &ArchiveCommand{Inputs: []Part{*unarchived}, Manifest: f.reservePart(1, model.Cold)}})
+	if pinned := f.countPlannedRows(epoch); pinned != 1 {
+		t.Errorf("the pin has row_count=%d after a second archiving, expected 1", pinned)
+	}
 }
 
 func TestUnarchivedPartsOfARestoredFileAreNeverMerged(t *testing.T) {
