@@ -124,13 +124,16 @@ func (s *leaderSimulation) expectCounts(t *testing.T, phase string, minCount, ma
 }
 
 func TestLeadersAreBalancedThroughoutAZoneOutage(t *testing.T) {
-	for name, speed := range map[string]float64{"with room": 1.2, "saturated": 0.7} {
+	for name, testCase := range map[string]struct {
+		speed                            float64
+		minLeaderCount, maxTransferCount int
+	}{"with room": {1.2, 5, 40}, "saturated": {0.7, 4, 56}} {
 		t.Run(name, func(t *testing.T) {
 			s := newLeaderSimulation(t, 24)
 			var lostNodes []Candidate
 			isRunning := func(id model.NodeID) bool { return id%3 != 1 }
 			s.candidates = slices.DeleteFunc(s.candidates, func(node Candidate) bool {
-				if s.speeds[node.ID] = speed; !isRunning(node.ID) {
+				if s.speeds[node.ID] = testCase.speed; !isRunning(node.ID) {
 					node.IsRepairing = true
 					lostNodes = append(lostNodes, node)
 				}
@@ -138,7 +141,7 @@ func TestLeadersAreBalancedThroughoutAZoneOutage(t *testing.T) {
 			})
 			s.electAmong(rand.New(rand.NewPCG(1, 2)), isRunning)
 			s.run(time.Minute)
-			s.expectCounts(t, "without the zone", 4, 7)
+			s.expectCounts(t, "without the zone", testCase.minLeaderCount, 7)
 			s.candidates = append(s.candidates, lostNodes...)
 			isLagging := slices.ContainsFunc(s.candidates, func(node Candidate) bool { return node.Load.SenderLag > 0 })
 			transferCount := s.run(time.Minute)
@@ -148,8 +151,9 @@ func TestLeadersAreBalancedThroughoutAZoneOutage(t *testing.T) {
 			for index := range s.candidates {
 				s.candidates[index].IsRepairing, s.speeds[s.candidates[index].ID] = false, 1
 			}
-			if transferCount += s.run(5 * time.Minute); transferCount > 2*32 {
-				t.Errorf("transfer_count=%d after the return, expected at most twice the 32 that the zone had", transferCount)
+			if transferCount += s.run(5 * time.Minute); transferCount > testCase.maxTransferCount {
+				t.Errorf("transfer_count=%d after the return of a zone with 32 leaderships, expected at most %d",
+					transferCount, testCase.maxTransferCount)
 			}
 			s.expectCounts(t, "after the return", 3, 5)
 		})
@@ -294,7 +298,7 @@ func (s *leaderSimulation) hasRoomForAllShards() bool {
 // expectTransfersToEnd permits lasting transfers only if the nodes lack the room for all shards. They then take turns with
 // the shards that none sustains, which limits the lag.
 func (s *leaderSimulation) expectTransfersToEnd(t rapid.TB) {
-	s.run(30 * time.Minute)
+	s.run(10 * time.Minute)
 	transferCount, maxCount := s.run(10*time.Minute), 0
 	if !s.hasRoomForAllShards() {
 		maxCount = 20 * len(s.candidates)
