@@ -1,0 +1,43 @@
+# Independent check of the redesigns for 0.7.0
+
+A tester who wrote none of them listed their promises, and checked what clients sent and got back under faults. All runs were in virtual time, apart from the pages.
+
+## Promises and results
+
+| Promise | Method | Result |
+|---|---|---|
+| Any two machines can be lost, also while a zone returns with snapshots | A zone is down for 25 to 105 s, a third of the time with the bucket. Two other machines are destroyed before, during or after its return. Exact counts, pins and resends; about 45 seeds. | No loss or duplicate. If they are lost before the return, a group can wait for `admin recover`, which loses nothing: they were both witnesses of a suspension. |
+| A pin keeps its rows through series merges and unarchiving | Late metrics for an archived day, pins between them, crashes, an erasure and a restore | **A pin gained rows** in 2 of 4 seeds. Fixed; none of 12 since. |
+| A continued tick misses no second fault or end | A generator that shares no code with `loadgen`: 296 services in three trees with a shared chain of five; eight scripts of faults | Right in five, apart from one `no_anomaly` 39 s after a rise of 35 ms. In the three where the fault moves, **the old cause stays**: `investigation_moved_fault`. |
+| No `no_anomaly` for a regression that only the baseline shows | The same fleet, with a baseline of four days ago | Right in a leaf. **`no_anomaly` in an entry service.** Fixed. |
+| Stale records, named symptoms and victims | The same fleet, with power losses of one node and of all | No wrong cause, and no `no_anomaly` during a fault |
+| The same bytes on every node; evidence replays | About 360 requests, repeated up to 6 minutes later without caches | All equal |
+| A `complete` erasure leaves no copy that the store made | Six rules that copy a label, each erased by attribute and by value | **Five of 12 were `complete` with a copy.** Fixed. |
+| No page is lost | A real Alertmanager with its default timers; 48 alerts of 42 to 66 s, senders cut off for 8 to 87 s, and each node killed once | 48 pages, one for each |
+
+## The faults
+
+- **The pin.** An unarchived part has no `BeginEpoch`, which the archive took to mean that every epoch reads it. A second archiving dropped its visibility. With the product's
+  delay, that needs a pin of over 6 hours, such as an incident's. An erasure of 0.6.0 unarchives too. The first version of the test never reached that code: a part must be 2 minutes old to be archived.
+- **The baseline.** Any sign of a service counted as the record's judgement, so a weak one hid a regression of any size. Callers usually show it too, which is why only an entry service failed.
+  Without a sign, three times the latency had evidence of 8.0, under the fleet's threshold of 8.7, and no gap. Without an episode, signs now hide nothing, and a weak suspect is a gap or, if gross, is searched.
+  That adds one read when such a suspect exists. Its cost at full size was not measured.
+- **The erasure.** Copying rules were listed only at the end, and deleting the rule is what an operator does first. They are now listed at the start too. An annotation such as `user{{ $labels.id }}` counts as one.
+- **The moved fault** is not from a redesign: a symptom is sampled at its onset. Moving the onset of a caller to the end of its callee's symptom would blame the caller behind a circuit breaker, and needs the accuracy suites. It was not tried.
+
+## Tests that had become weaker
+
+| Test | Change | Now |
+|---|---|---|
+| `TestTransfersEndForAnyCoreCounts` | 30 minutes to settle instead of 10; lasting transfers where no assignment has room | 10 minutes again, in 20,000 checks. The exception stays, because it is the design. |
+| `TestLeadersAreBalancedThroughoutAZoneOutage` | 64 transfers instead of 40, and 4 leaderships instead of 5 | The old limits with room; 56 and 4 when saturated |
+| `TestSlowNodeShedsOnlyWhatItCannotSustain` | It may keep 1 leadership instead of 2. | Unchanged |
+| `TestDamagedObjectIsRestoredBeforeAFileIsDropped` | None in effect | |
+| The tests of traced copies and of cut templates | Deleted with their mechanisms | The known issues state what is lost. |
+
+No test in `test/fault` changed.
+
+## Not tried
+
+Overload on processes with CPU limits; retention during series merges; logs, metrics and late senders in the large fleet; a pin for its whole lease; records that are stale for minutes. Forwarded requests were only read:
+the entry node authorizes, and the tenant and the key travel with the request.
