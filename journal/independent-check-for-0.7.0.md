@@ -6,9 +6,9 @@ A tester who wrote none of them listed their promises, and checked what clients 
 
 | Promise | Method | Result |
 |---|---|---|
-| Any two machines can be lost, also while a zone returns with snapshots | A zone is down for 25 to 105 s, a third of the time with the bucket. Two other machines are destroyed before, during or after its return. Exact counts, pins and resends; about 45 seeds. | No loss or duplicate. If they are lost before the return, a group can wait for `admin recover`, which loses nothing: they were both witnesses of a suspension. |
+| Any two machines can be lost, also while a zone returns with snapshots | A zone is down for 25 to 105 s, a third of the time with the bucket. Two other machines are destroyed before, during or after its return. Exact counts, pins and resends; 45 seeds. | No loss or duplicate. If they are lost before the return, a group can wait (5 of 15 seeds) for `admin recover`, which loses nothing: they were both witnesses of a suspension. |
 | A pin keeps its rows through series merges and unarchiving | Late metrics for an archived day, pins between them, crashes, an erasure and a restore | **A pin gained rows** in 2 of 4 seeds. Fixed; none of 12 since. |
-| A continued tick misses no second fault or end | A generator that shares no code with `loadgen`: 296 services in three trees with a shared chain of five; eight scripts of faults | Right in five, apart from one `no_anomaly` 39 s after a rise of 35 ms. In the three where the fault moves, **the old cause stays**: `investigation_moved_fault`. |
+| A continued tick misses no second fault or end | A generator that shares no code with `loadgen`: 296 services in three trees with a shared chain of five; eight scripts of faults | Right in five, apart from one `no_anomaly` 39 s after a rise of 35 ms. In two of the three where the fault moves, **the old cause stays** for minutes: `investigation_moved_fault`. |
 | No `no_anomaly` for a regression that only the baseline shows | The same fleet, with a baseline of four days ago | Right in a leaf. **`no_anomaly` in an entry service.** Fixed. |
 | Stale records, named symptoms and victims | The same fleet, with power losses of one node and of all | No wrong cause, and no `no_anomaly` during a fault |
 | The same bytes on every node; evidence replays | About 360 requests, repeated up to 6 minutes later without caches | All equal |
