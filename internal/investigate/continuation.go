@@ -68,7 +68,8 @@ func (a continuationStage) selectNewSuspects() (names []string, hasClearOnset bo
 			if a.previous.CanBeNew(timeline, symptom) && (!symptom.IsLoss() || service.Score > detect.MinSuspectScore) {
 				isAfterSearch := timeline.Cells[symptom.Cells.First].Start >= a.previous.SearchedNanos
 				isSuspect, hasClearOnset = true, hasClearOnset ||
-					isAfterSearch && symptom.IsTraceable() && !symptom.IsProvisional && symptom.Evidence >= detect.ClearEvidence
+					isAfterSearch && symptom.IsTraceable() && !symptom.IsProvisional &&
+						symptom.Evidence >= detect.ClearEvidence
 			}
 		}
 		return isSuspect && service.Score >= detect.MinSuspectScore
@@ -82,7 +83,9 @@ func (a continuationStage) selectNewSuspects() (names []string, hasClearOnset bo
 // planCheck returns the task for all details of suspects, and for the tables that show the fault of each episode. The
 // others can need raw records, which are slow when the cluster is.
 func (a continuationStage) planCheck(suspects []string, baselineEnd int64) servicesTask {
-	task := servicesTask{Services: suspects, ObservedFromNanos: a.findObservedStart(), Omitted: map[string]summary.Tables{}}
+	task := servicesTask{
+		Services: suspects, ObservedFromNanos: a.findObservedStart(), Omitted: map[string]summary.Tables{},
+	}
 	for _, episode := range a.previous.ListOngoingEpisodes() {
 		fault := episode.Diagnosis.GetSymptom()
 		baselineEnd = min(baselineEnd, episode.Times.Start)
@@ -106,7 +109,9 @@ func (a continuationStage) hasOngoingFaults(services []*detect.Findings, progres
 		if delivery := progress[fault.Service]; delivery.IsIncomplete[fault.Signal] {
 			deliveredNanos = min(deliveredNanos, delivery.DeliveredThrough[fault.Signal])
 		}
-		index := slices.IndexFunc(services, func(service *detect.Findings) bool { return service.Service == fault.Service })
+		index := slices.IndexFunc(services, func(service *detect.Findings) bool {
+			return service.Service == fault.Service
+		})
 		if index < 0 {
 			return false
 		}
@@ -121,10 +126,13 @@ func (a continuationStage) hasOngoingFaults(services []*detect.Findings, progres
 // hasNewSymptom reports whether a search would select a symptom of services that the last one has not had. It sorts
 // services, and removes the symptoms that chance explains.
 func (a continuationStage) hasNewSymptom(timeline *changepoint.Timeline, services []*detect.Findings) bool {
-	slices.SortFunc(services, func(left, right *detect.Findings) int { return cmp.Compare(left.Service, right.Service) })
+	slices.SortFunc(services, func(left, right *detect.Findings) int {
+		return cmp.Compare(left.Service, right.Service)
+	})
 	detect.SelectSymptoms(services, len(a.scope.Services))
 	return slices.ContainsFunc(services, func(service *detect.Findings) bool {
-		return slices.ContainsFunc(slices.Concat(service.Symptoms, service.Escalations), func(symptom detect.Symptom) bool {
+		symptoms := slices.Concat(service.Symptoms, service.Escalations)
+		return slices.ContainsFunc(symptoms, func(symptom detect.Symptom) bool {
 			return (symptom.IsSelected || symptom.IsTooRecent || symptom.IsEscalation) &&
 				a.previous.CanBeNew(timeline, &symptom)
 		})

@@ -66,7 +66,8 @@ func (f *analyzedFleet) compareTicks(first, last time.Duration) (continuationCou
 	for sinceOnset := first; sinceOnset <= last; sinceOnset += tickInterval {
 		expected := listOngoingCauses(f.searchFleet(sinceOnset))
 		if f.runTick(sinceOnset); !slices.Equal(listOngoingCauses(f.record.Content), expected) {
-			f.t.Fatalf("since_onset=%s: causes=%q, expected %q", sinceOnset, listOngoingCauses(f.record.Content), expected)
+			f.t.Fatalf("since_onset=%s: causes=%q, expected %q",
+				sinceOnset, listOngoingCauses(f.record.Content), expected)
 		} else if f.record.IsContinuation {
 			continuationCount++
 		}

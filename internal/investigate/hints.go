@@ -7,7 +7,8 @@ import (
 
 // The search of a scope has a lower threshold than that of the fleet, and samples spans that a tick cannot afford for
 // every service. A cause that only it has found would be missing from each fleet-wide answer, and be searched again by
-// each request about that scope. A hint only selects a service: the tick searches that itself, and has its own threshold.
+// each request about that scope. A hint only selects a service: the tick searches that itself, and has its own
+// threshold.
 
 // Hints is analyzer.Hints.
 type Hints interface {

@@ -25,7 +25,9 @@ func runHintedTicks(t *testing.T, d *testTelemetry) (first, scoped, second []str
 	var record *analysis.Record
 	engine, snapshot := d.newEngine(), getTelemetrySnapshot()
 	engine.Hints = &testHints{}
-	engine.LoadRecord = func(context.Context, catalog.Snapshot) (*analysis.Record, bool, error) { return record, true, nil }
+	engine.LoadRecord = func(context.Context, catalog.Snapshot) (*analysis.Record, bool, error) {
+		return record, true, nil
+	}
 	runTick := func() []string {
 		content, err := engine.SearchFleet(t.Context(), snapshot, record)
 		if content == nil {
@@ -56,7 +58,9 @@ func TestATickAdoptsTheWeakCanaryThatARequestHasFound(t *testing.T) {
 		d.addRequest(seconds, hop)
 	}
 	first, scoped, second := runHintedTicks(t, d)
-	if expected := []string{"pay"}; len(first) > 0 || !slices.Equal(scoped, expected) || !slices.Equal(second, expected) {
-		t.Errorf("first=%q, scoped=%q, second=%q, expected no cause until the request has found pay", first, scoped, second)
+	if expected := []string{"pay"}; len(first) > 0 || !slices.Equal(scoped, expected) ||
+		!slices.Equal(second, expected) {
+		t.Errorf("first=%q, scoped=%q, second=%q, expected no cause until the request has found pay",
+			first, scoped, second)
 	}
 }

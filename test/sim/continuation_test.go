@@ -27,7 +27,8 @@ func TestContinuedEpisodesAreReviewedAndOutliveTheAnalyzerButNoErasure(t *testin
 			return result, body
 		}
 		time.Sleep(100 * time.Second)
-		continuationCount, reviewCount := sumMetric(t, cluster, continuations, cluster.Nodes), sumMetric(t, cluster, reviews, cluster.Nodes)
+		continuationCount := sumMetric(t, cluster, continuations, cluster.Nodes)
+		reviewCount := sumMetric(t, cluster, reviews, cluster.Nodes)
 		// A review that no tick took would be due again in each tick, or never.
 		if continuationCount < 5 || reviewCount < 2 || reviewCount > continuationCount/2 {
 			t.Errorf("continuation_count=%g, review_count=%g, expected a review for every second or third tick",
@@ -58,7 +59,8 @@ func TestContinuedEpisodesAreReviewedAndOutliveTheAnalyzerButNoErasure(t *testin
 		erasure, err := cluster.Client.StartErasure(t.Context(), client.ErasureRequest{
 			ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Value: value}},
 		})
-		for deadline := time.Now().Add(5 * time.Minute); err == nil && erasure.State != client.ErasureAwaitingSnapshots &&
+		for deadline := time.Now().Add(5 * time.Minute); err == nil &&
+			erasure.State != client.ErasureAwaitingSnapshots &&
 			time.Now().Before(deadline); erasure, err = cluster.Client.GetErasure(t.Context(), erasure.ID) {
 			time.Sleep(time.Second)
 		}

@@ -7,8 +7,8 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 )
 
-// CanAdopt reports whether diagnosis, a cause in a small scope, is beyond chance among serviceCount services too. Few of
-// those have a release at a given time, and the evidence of a separator adds to that of the totals.
+// CanAdopt reports whether diagnosis, a cause in a small scope, is beyond chance among serviceCount services too. Few
+// of those have a release at a given time, and the evidence of a separator adds to that of the totals.
 func CanAdopt(diagnosis *attribution.Diagnosis, serviceCount int) bool {
 	fault := diagnosis.GetSymptom()
 	isReleased := diagnosis.Rollout != nil && diagnosis.Rollout.HasOnset && !diagnosis.IsOnlyCoincident

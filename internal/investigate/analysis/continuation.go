@@ -18,8 +18,8 @@ import (
 // another cause, or share a machine with it. A review is a search beside the ticks, which the next one continues.
 
 const (
-	// The causes are settled once the searches of minSettledNanos agree, and each is minSettledAgeNanos old. The samples
-	// at an onset are then complete.
+	// The causes are settled once the searches of minSettledNanos agree, and each is minSettledAgeNanos old. The
+	// samples at an onset are then complete.
 	minSettledNanos, minSettledAgeNanos = int64(20 * time.Second), int64(time.Minute)
 	// A review is due after half of the time for which the searches have agreed, within these bounds.
 	minReviewNanos, maxReviewNanos = int64(20 * time.Second), int64(time.Minute)
@@ -91,7 +91,8 @@ func (c *Content) IsRecent(times model.TimeRange) bool {
 // CanBeNew reports whether symptom, whose cells are those of timeline, can be of a fault that began too late for the
 // last search. A weak fault with an earlier onset is left to the next review.
 func (r *Record) CanBeNew(timeline *changepoint.Timeline, symptom *detect.Symptom) bool {
-	if !symptom.IsOngoing || symptom.IsWarning || symptom.CanBeLate || !r.IsRecent(timeline.Cells[symptom.Cells.First]) {
+	if !symptom.IsOngoing || symptom.IsWarning || symptom.CanBeLate ||
+		!r.IsRecent(timeline.Cells[symptom.Cells.First]) {
 		return false
 	}
 	searched := r.GetService(symptom.Service)
@@ -116,14 +117,16 @@ func (r *Record) CanBeNew(timeline *changepoint.Timeline, symptom *detect.Sympto
 	return !isKnown && !r.isInherited(symptom)
 }
 
-// HasEstablishedFault reports whether service has an ongoing sign, or is part of an ongoing episode, that is no longer young.
+// HasEstablishedFault reports whether service has an ongoing sign, or is part of an ongoing episode, that is no longer
+// young.
 func (r *Record) HasEstablishedFault(service string) bool {
 	isEstablished := func(sign Sign) bool {
 		return sign.IsOngoing && sign.Times.End-sign.Times.Start >= int64(minEstablishedAge)
 	}
-	return slices.ContainsFunc(r.Signs[service], isEstablished) || slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
-		return episode.affects(service) && !episode.isYoung()
-	})
+	return slices.ContainsFunc(r.Signs[service], isEstablished) ||
+		slices.ContainsFunc(r.Episodes, func(episode *Episode) bool {
+			return episode.affects(service) && !episode.isYoung()
+		})
 }
 
 // CountEstablishedVictims sums the victims of the ongoing episodes that are no longer young.
@@ -150,7 +153,9 @@ func (r *Record) isDegraded(service string) bool {
 // isInherited reports whether the calls to degraded services account for symptom.
 func (r *Record) isInherited(symptom *detect.Symptom) bool {
 	const minShare = 0.7
-	isDegraded := func(peer string) bool { return r.isDegraded(r.scopes[r.Fleet].ResolvePeerName(symptom.Service, peer)) }
+	isDegraded := func(peer string) bool {
+		return r.isDegraded(r.scopes[r.Fleet].ResolvePeerName(symptom.Service, peer))
+	}
 	if symptom.IsOwn || localize.IsLocal(symptom) {
 		return false
 	} else if symptom.Degradation == nil {
@@ -193,13 +198,14 @@ func selectMeasurements(findings *detect.Findings, fault *detect.Symptom) []dete
 		return symptoms
 	}
 	return slices.DeleteFunc(slices.Clone(findings.Symptoms), func(symptom detect.Symptom) bool {
-		isOfCalls := symptom.Kind == fault.Kind && symptom.Degradation != nil && symptom.Degradation.Calls[fault.Peer] > 0
+		isOfCalls := symptom.Kind == fault.Kind && symptom.Degradation != nil &&
+			symptom.Degradation.Calls[fault.Peer] > 0
 		return !symptom.CanDate(fault) && (!fault.IsOutbound || !isOfCalls)
 	})
 }
 
-// Continue returns the continuation of c for the window current. It shares the findings and the diagnoses, whose ongoing
-// symptoms last as long as the last cell of their timeline. signs replace those of their services.
+// Continue returns the continuation of c for the window current. It shares the findings and the diagnoses, whose
+// ongoing symptoms last as long as the last cell of their timeline. signs replace those of their services.
 func (c *Content) Continue(current model.TimeRange, signs map[string][]Sign) *Content {
 	extended := map[*Findings]*Findings{}
 	timelines := map[*changepoint.Timeline]*changepoint.Timeline{}

@@ -29,7 +29,9 @@ func TestCheckFaultPrefersTheSeriesOfTheFault(t *testing.T) {
 		isGoingOn, hasEnded bool
 	}{
 		"one operation has recovered": {fault, []detect.Symptom{describe(ended, "GET", ""), fault}, true, false},
-		"the totals have recovered":   {fault, []detect.Symptom{describe(ongoing, "GET", ""), describe(ended, "", "")}, false, true},
+		"the totals have recovered": {
+			fault, []detect.Symptom{describe(ongoing, "GET", ""), describe(ended, "", "")}, false, true,
+		},
 		"only an operation shows it":  {fault, []detect.Symptom{describe(ongoing, "GET", "")}, true, false},
 		"no recent excess":            {fault, []detect.Symptom{describe(quiet, "", "")}, false, false},
 		"requests wait for the calls": {calls, []detect.Symptom{waiting}, true, false},
@@ -41,7 +43,8 @@ func TestCheckFaultPrefersTheSeriesOfTheFault(t *testing.T) {
 		}}
 		isGoingOn, hasEnded := episode.CheckFault(&detect.Findings{Symptoms: c.symptoms}, deliveredNanos)
 		if isGoingOn != c.isGoingOn || hasEnded != c.hasEnded {
-			t.Errorf("%s: is_going_on=%t, has_ended=%t, expected %t, %t", name, isGoingOn, hasEnded, c.isGoingOn, c.hasEnded)
+			t.Errorf("%s: is_going_on=%t, has_ended=%t, expected %t, %t",
+				name, isGoingOn, hasEnded, c.isGoingOn, c.hasEnded)
 		}
 	}
 }

@@ -16,7 +16,8 @@ const (
 	// hintInterval is the least time between two equal hints, and the time after which an unused one is dropped.
 	hintInterval = 30 * time.Second
 	hintTimeout  = 5 * time.Second
-	// maxTakenCount limits the hints that one search tests, and maxHintCount those that a node sends or keeps per interval.
+	// maxTakenCount limits the hints that one search tests, and maxHintCount those that a node sends or keeps per
+	// interval.
 	maxTakenCount, maxHintCount = 4, 256
 )
 
@@ -39,7 +40,8 @@ type Hints struct {
 // NewHints registers the RPC handler. findAnalyzer is analysisstore.Store.FindAnalyzer.
 func NewHints(transport *rpc.Transport, findAnalyzer func(tenant string) (model.Peer, bool)) *Hints {
 	h := &Hints{
-		transport: transport, findAnalyzer: findAnalyzer, sentAt: map[hint]time.Time{}, receivedAt: map[hint]time.Time{},
+		transport: transport, findAnalyzer: findAnalyzer,
+		sentAt: map[hint]time.Time{}, receivedAt: map[hint]time.Time{},
 	}
 	rpc.Register(transport, hintMethod, func(_ context.Context, received hint) (struct{}, error) {
 		h.mutex.Lock()

@@ -30,7 +30,8 @@ type review struct {
 func (a *Analyzer) startReview(
 	ctx context.Context, tasks *sync.WaitGroup, snapshot catalog.Snapshot, record *analysis.Record,
 ) {
-	if value, exists := a.reviews.Load(snapshot.Tenant); exists && value.(*review).record.SearchedNanos > record.SearchedNanos {
+	if value, exists := a.reviews.Load(snapshot.Tenant); exists &&
+		value.(*review).record.SearchedNanos > record.SearchedNanos {
 		return // It has finished during the tick.
 	}
 	startExclusive(tasks, &a.reviewing, snapshot.Tenant, func() {
@@ -51,15 +52,16 @@ func (a *Analyzer) startReview(
 	})
 }
 
-// selectPrevious returns the record of the finished review of tenant if that is a later search than published, which can
-// be nil, and no erasure or restore has followed its epoch. Otherwise it deletes the review, and returns published.
+// selectPrevious returns the record of the finished review of tenant if that is a later search than published, which
+// can be nil, and no erasure or restore has followed its epoch. Otherwise it deletes the review, and returns published.
 func (a *Analyzer) selectPrevious(tenant string, published *analysis.Record) *analysis.Record {
 	value, exists := a.reviews.Load(tenant)
 	if !exists {
 		return published
 	}
 	finished := value.(*review)
-	if published == nil || finished.record.SearchedNanos <= published.SearchedNanos || !a.Store.IsPublishable(finished.epoch) {
+	if published == nil || finished.record.SearchedNanos <= published.SearchedNanos ||
+		!a.Store.IsPublishable(finished.epoch) {
 		a.reviews.CompareAndDelete(tenant, finished)
 		return published
 	}

@@ -1,5 +1,5 @@
-// Package unfold adds to the rollups of a service the series that only its rows have: the members of an overflow series,
-// the first values of new counters, and the use and the limit of each container.
+// Package unfold adds to the rollups of a service the series that only its rows have: the members of an overflow
+// series, the first values of new counters, and the use and the limit of each container.
 package unfold
 
 import (
