@@ -48,5 +48,5 @@ that were read concurrently alternated between two windows, which ended a run ea
 
 ## Limits
 
-Attributes are not indexed, so `attr.payment_id = …` still scans its column. Neither are tokens of 10 or 11 bytes, or LogQL's label filters. Hashes of expired keys remain until a day
+Attributes, shorter tokens and LogQL's label filters [followed later](short-ids.md). Hashes of expired keys remain until a day
 of their run's time has expired.
