@@ -49,7 +49,7 @@ For `slow_value`, whose 70 to 100 services have the rates of the full load, a pa
 | From 30 | 76 | 42 → 69 |
 
 The answers with a false cause were the same three. Ten minutes of ticks of `quiet/sparse_1000` had no episode with or without the change, and took 97 and 99 CPU-s with the generation of their records.
-**The cost of a tick on a cluster was not measured**: 4,000 services overloaded the shared machine.
+**The cost of a tick at 4,000 services was not measured**: those overloaded the shared machine.
 
 With seed 7601, three cases each of `large/services_400`, `wide/shared_database` and `wide/simultaneous` had the same rates. So had, with seed 7201 and before the lower threshold for signs of failures,
 330 healthy cases (12 with a cause) and 258 of `families`, `triggers`, `sources`, `heldout-faults` and `loadgen`.
@@ -57,7 +57,9 @@ With seed 7601, three cases each of `large/services_400`, `wide/shared_database`
 ## An episode keeps its segment
 
 In one run, a tick replaced a merchant by "logs problems" of the same service, and 45 of 200 answers were wrong. An established episode with a separator now outlasts six ticks that blame
-its whole service, unless a clear symptom of spans is new or has doubled. Only a unit test covers that; the run was not repeated.
+its whole service, unless a clear symptom of spans is new or has doubled. One later run of that seed had 1,800 right answers of 1,800 in nine rounds, none of them through the new ground truth:
+`bench investigations --nodes 3 --seed 5801 --scale 0.012 --services 300 --window 3m --warmup 15s --baseline-ages 1h --cases first,own,default --repeats 4`.
+It does not tell which change helped. Its ticks took 0.2 to 0.5 s and 0.2 to 0.5 cores, and most were continuations.
 
 ## The ground truth
 
