@@ -46,32 +46,49 @@ type StragglerDetector struct {
 	usual                      *UsualLatency
 	quorumCount                int64
 	finishedCount, quorumNanos atomic.Int64
+	// thirdCount is a third of the calls of a wide fan-out, or else 0. thirdNanos is the time that those took.
+	thirdCount int64
+	thirdNanos atomic.Int64
 }
 
 // NewStragglerDetector starts the time of callCount calls. Too few for a quorum are compared with usual.
 func NewStragglerDetector(callCount int, usual *UsualLatency) *StragglerDetector {
-	const minQuorumCount = 3
-	return &StragglerDetector{startTime: time.Now(), usual: usual, quorumCount: max(int64(callCount*2/3), minQuorumCount)}
+	const minQuorumCount, minWideCallCount = 3, 6
+	d := &StragglerDetector{startTime: time.Now(), usual: usual, quorumCount: max(int64(callCount*2/3), minQuorumCount)}
+	if callCount >= minWideCallCount {
+		d.thirdCount = int64(callCount / 3)
+	}
+	return d
 }
 
 // RecordFinish counts the end of a call.
 func (d *StragglerDetector) RecordFinish() {
 	elapsed := time.Since(d.startTime)
-	if d.usual.addSample(elapsed); d.finishedCount.Add(1) == d.quorumCount {
+	d.usual.addSample(elapsed)
+	switch d.finishedCount.Add(1) {
+	case d.thirdCount:
+		d.thirdNanos.Store(max(int64(elapsed), 1))
+	case d.quorumCount:
 		d.quorumNanos.Store(int64(elapsed))
 	}
 }
 
 // IsLate reports whether the calls have taken stragglerRatio times as long as the first two thirds of them or, while those
-// have not finished, as such calls usually take.
+// have not finished, as such calls usually take. If no node has a cached result, all calls take longer than usual. So
+// those of a wide fan-out must also have taken stragglerRatio times as long as their first third, or maxThirdWait.
 func (d *StragglerDetector) IsLate() bool {
-	referenceNanos := d.quorumNanos.Load()
+	const maxThirdWait = time.Second
+	elapsed, referenceNanos := time.Since(d.startTime), d.quorumNanos.Load()
 	if referenceNanos == 0 {
-		referenceNanos = d.usual.nanos.Load()
+		thirdNanos := d.thirdNanos.Load()
+		if d.thirdCount > 0 && thirdNanos == 0 && elapsed < maxThirdWait {
+			return false
+		}
+		referenceNanos = max(d.usual.nanos.Load(), thirdNanos)
 	}
 	if referenceNanos == 0 {
 		const unknownLatency = 50 * time.Millisecond
 		referenceNanos = int64(unknownLatency)
 	}
-	return int64(time.Since(d.startTime)) >= stragglerRatio*referenceNanos
+	return int64(elapsed) >= stragglerRatio*referenceNanos
 }

@@ -43,3 +43,28 @@ func TestSingleCallIsLateAfterTwiceTheUsualLatency(t *testing.T) {
 		}
 	})
 }
+
+func TestWideFanOutIsComparedWithItsFirstThird(t *testing.T) {
+	for name, test := range map[string]struct{ thirdLatency, expectedDelay time.Duration }{
+		"a third has the usual latency": {10 * time.Millisecond, 30 * time.Millisecond},
+		"all calls are slow":            {200 * time.Millisecond, 400 * time.Millisecond},
+		"no call finishes":              {time.Hour, time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var usual UsualLatency
+			usual.addSample(15 * time.Millisecond)
+			detector, elapsed := NewStragglerDetector(12, &usual), time.Duration(0)
+			for !detector.IsLate() {
+				time.Sleep(10 * time.Millisecond)
+				if elapsed += 10 * time.Millisecond; elapsed == test.thirdLatency {
+					for range 4 {
+						detector.RecordFinish()
+					}
+				}
+			}
+			if elapsed != test.expectedDelay {
+				t.Errorf("%s: late after %s, expected %s", name, elapsed, test.expectedDelay)
+			}
+		})
+	}
+}
