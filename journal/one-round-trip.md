@@ -67,11 +67,25 @@ Most of that tail was scoped searches for faults that the record lacked. These c
 
 | Cost | Measured | Untested idea |
 |---|---|---|
-| Totals of a fleet-wide request | 1.1 to 1.3 s in `cold`, on every owner | In local profiles, `slotTable.find` of the parse cache is half of the rollups' decoding. Probe a preferred way first. |
+| Totals of a fleet-wide request | 1.1 to 1.3 s in `cold`, on every owner | Sort the series of a vector without `SortStableFunc`, a tenth of the reads of rollups. |
 | Searches of suspects | 21 in about 2,800 requests, about 1.1 s each. None gave another cause. | Treat a caller of an episode's member with a smaller rise of the same kind as explained. |
 | Evidence with a separator, metrics and examples | 0.4 to 1.4 s in `first` and `cold`, on all nodes | Delay the hedge of a scan that no cache or index answers. |
-| Rebuilding the coverage | 0.26 to 0.9 s in `cold` | None |
-| Hedges | About a quarter of the calls between nodes | In a wide fan-out, compare with the usual latency only after a third of the calls have finished. |
+| Rebuilding the coverage | 0.26 to 0.9 s in `cold`, which empties the caches of its views. The baseline's age is irrelevant. | None |
+| The screen of a small healthy scope | A median of 100 to 260 ms. CPU profiles do not show what it waits for. | Time the wait for a CPU slot on the owner. |
+
+## After the run on 24 nodes
+
+These changes followed from the profiles of eight nodes in `cold`. **This entry has no full-size measurement of any of them.**
+
+| Problem | Change | Gain by itself |
+|---|---|---|
+| `slotTable.find` took 1.9 of the 7.3 CPU-s that read rollups. A set filled from its last way and was probed from its first, so a hit loaded all of its other entries. | The hash selects the first way. | `BenchmarkParseCacheHit` on a busy machine: 456 to 591 ns in three runs before, 253 ns in one after |
+| About a quarter of the calls between nodes were hedged. Without cached results, every call exceeds the usual latency. A round of `cold` computed about 10 cells of totals for each service, where I estimate 7 or 8 distinct ones. | A fan-out to six or more nodes is late only after twice the time of its first third, or after 1 s. | Not measured: computation takes no virtual time. With a slow node among six, the medians stayed 50 ms. The maxima were 0.10 to 1.48 s in six rounds, and 0.11 to 0.40 s in three without the change. |
+| Over two minutes after a wide fault, requests spent 10 to 13 s in searches of suspects. The current cells of the totals end 30 to 90 s before the tick, so they still had the fault. Its ended symptoms also overlapped the requests' windows. | The cells follow an ended wide episode. An ended symptom within it is no suspect in a member or in a caller of one. | 4 searches for a request became 0 in a test. The run's record was not kept, so this mechanism is inferred from the code. |
+
+For up to about four minutes after a wide episode, the totals compare less than three minutes, and at least 30 s. They can then miss a weak regression of a sparse service.
+
+The evidence is unchanged. All queries took 2% of the nodes' CPU time in those profiles, so it probably waits for files and for the slowest node.
 
 ## Not built, or removed
 
