@@ -92,11 +92,11 @@ Right answers 30 s after a restart remain out of reach. Every leader must first 
 
 ## Local checks
 
-Each ran once, on a machine with a load average of about 100.
+The two scripts ran once before the changes after run 5, at a load average of about 100, and once with them, at 190 to 450. The others ran once, before.
 
 | Check | Result |
 |---|---|
-| `zone_outage_starves_some_senders` | Passes, with a largest lag of 11 s. Its mean lag stayed below 1 s, so by its own description it had no deficit. |
+| `zone_outage_starves_some_senders` | Passed both times. The first run had no deficit. In the second, the largest lag was 39 s against a mean of 17 s, and 7 s after the return. |
 | The same with quotas of 0.21 cores instead of 0.32 | Without the zone, the largest lag was 70 s against a mean of 35 s. Six such nodes only just sustain the load, so the lag stayed. The returned nodes got no leadership for a minute, because they had been behind. That rule now excludes only saturated ones. |
-| `investigations_collapse_around_zone_outage` | Passes all checks. Other changes of the investigations are part of that. |
+| `investigations_collapse_around_zone_outage` | The first run passed. **The second failed one check:** the longest attempt without the zone took 48 s, against a limit of 45 s, and 42 s in the first. Four nodes shared one core with other programs then, but the cause was not determined. |
 | Six nodes with quotas of 0.5 cores, killed for 20 s, without users | Rollups were complete within 23 s of the start, and senders had caught up within 55 s, with exact counts. The old build was not run. |
