@@ -50,14 +50,21 @@ func (a *sharedFaultStage) findWideFault(symptom *detect.Symptom) *attribution.D
 	return nil
 }
 
-// subtractWideFault searches for a fault of the infrastructure before incidents are examined, if many of them are in
-// calls. It returns them without most of those that a wide one explains, which then take no reads and no candidate.
+// subtractWideFault searches for a fault of the infrastructure before incidents are examined, if they are so many that
+// one is likely. It returns them without most of those that a wide one explains, which then take no reads and no candidate.
 func (a *sharedFaultStage) subtractWideFault(
 	ctx context.Context, incidents []*explain.Incident,
 ) ([]*explain.Incident, error) {
-	const minCallCount = 8
-	isOfOwnCause := func(incident *explain.Incident) bool { return !incident.IsInCalls() || incident.IsProvisional() }
-	if len(slices.DeleteFunc(slices.Clone(incidents), isOfOwnCause)) < minCallCount {
+	const minCount, minCallCount = maxCandidates / 2, maxCandidates / 4
+	var definiteCount, callCount int
+	for _, incident := range incidents {
+		if incident.IsProvisional() {
+			continue
+		} else if definiteCount++; incident.IsInCalls() {
+			callCount++
+		}
+	}
+	if definiteCount < minCount && callCount < minCallCount {
 		return incidents, nil
 	}
 	err := a.findFaults(ctx, incidents)

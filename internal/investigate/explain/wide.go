@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/block"
@@ -53,15 +54,17 @@ func AbsorbVictims(scope *localize.Scope, incidents []*Incident) []*Incident {
 }
 
 // AbsorbWideFault returns incidents with only the first few of those that are typical of fault, which symptom dates.
-// The first one absorbs the others, unless a release at either end of their calls can be their cause.
+// The first one absorbs the others, unless a release or an exhausted resource can be their cause.
 func AbsorbWideFault(
 	scope *localize.Scope, incidents []*Incident, symptom *detect.Symptom, fault *infrastructure.Fault,
 ) []*Incident {
 	const keptCount = 3
 	var typical []*Incident
 	return slices.DeleteFunc(incidents, func(i *Incident) bool {
-		if !i.IsInCalls() || !i.isTypicalOf(scope, fault, symptom) || slices.Contains(fault.Unexplained, getEdge(i.CallPaths[0])) ||
-			len(listRollouts(scope, i.Service))+len(listRollouts(scope, i.CallPaths[0].Service)) > 0 {
+		hasOwnCause := len(listRollouts(scope, i.Service))+len(listRollouts(scope, i.GetSymptom().Service)) > 0 ||
+			i.IsInCalls() && slices.Contains(fault.Unexplained, getEdge(i.CallPaths[0])) ||
+			localize.IsLocal(cmp.Or(findSaturation(scope, i.Service, i.GetSymptom()), i.GetSymptom()))
+		if hasOwnCause || !i.isTypicalOf(scope, fault, symptom) {
 			return false
 		} else if typical = append(typical, i); len(typical) > keptCount {
 			typical[0].absorbSymptoms(i)
