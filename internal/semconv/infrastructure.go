@@ -92,6 +92,18 @@ func IsNetworkService(name string) bool {
 		istiod envoy linkerd consul cilium calico haproxy squid`)...)
 }
 
+// lookupPhrases are those with which the resolvers of common runtimes report a failure.
+var lookupPhrases = []string{
+	"lookup ", "name resolution", "no such host", "unknownhost", "getaddrinfo", "gaierror", "enotfound", "eai_again",
+	"name or service not known", "resolve host", "failed to resolve", "dns",
+}
+
+// IsLookupError reports whether the error message of a call says that the name of its peer was not resolved.
+func IsLookupError(message string) bool {
+	lowercase := strings.ToLower(message)
+	return slices.ContainsFunc(lookupPhrases, func(phrase string) bool { return strings.Contains(lowercase, phrase) })
+}
+
 // IsPodUsage reports whether the metric name, of the kubelet or of cAdvisor, measures what a pod takes from its node.
 func IsPodUsage(name string) bool {
 	nameWords := parseName(name)

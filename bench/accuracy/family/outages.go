@@ -11,6 +11,10 @@ import (
 var Outages = []Family{
 	{Name: "cluster_wide_database", Plan: planOutage(planCommonDatabase)},
 	{Name: "cluster_wide_authentication", Plan: planOutage(planCommonAuthentication)},
+	{Name: "cluster_wide_without_client_spans", Plan: planOutage(func(c *Cluster) {
+		c.Telemetry.HasClientSpans = false
+		planCommonAuthentication(c)
+	})},
 	{Name: "cluster_wide_zone", Plan: planOutage((*Cluster).addZoneNetworkFault)},
 	{Name: "cluster_wide_shared_service", Plan: planOutage((*Cluster).addSharedServiceFault)},
 	{Name: "cluster_simultaneous_dependencies", Plan: planSimultaneousDependencies},

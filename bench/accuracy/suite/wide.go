@@ -53,7 +53,12 @@ func (o Options) listOutages(age time.Duration) (cases []Case) {
 		for seed := o.FirstSeed; seed < o.FirstSeed+o.SeedCount; seed++ {
 			load := func() (*store.Input, []Question, error) {
 				random := simulation.NewRandom(seed, xxh3.HashString(string(scenario)))
-				return (&outage{Random: random, now: o.getEndTime(seed)}).generateCase(scenario, age, o.AddedServiceCount)
+				generator := &outage{Random: random, now: o.getEndTime(seed)}
+				input, questions, err := generator.generateCase(scenario, age, o.AddedServiceCount)
+				if err == nil {
+					input.OmitsAnalysis = o.OmitsAnalysis
+				}
+				return input, questions, err
 			}
 			cases = append(cases, Case{Family: string(scenario), ID: fmt.Sprint(seed), LoadQuestions: load})
 		}
@@ -210,7 +215,7 @@ func (o *outage) drawQuestions() (questions []Question) {
 		case index%2 == 1:
 			request.Current = client.Window{Start: o.onset.Add(-time.Duration(o.IntN(30)) * time.Second), End: end}
 			request.Baseline = client.Window{Start: o.start, End: o.start.Add(outageHistory - time.Minute)}
-		case index%4 == 2 && o.countFailures(o.incidents[0], name) >= plainFailureCount:
+		case index%4 == 2 && o.incidents[0].FailureRates[name] > 0:
 			request.Symptom = client.NamedSymptom{
 				Signal: client.Traces, Filter: []client.Filter{{Field: "status", Op: "=", Value: "error"}},
 			}

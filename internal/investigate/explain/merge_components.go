@@ -68,8 +68,8 @@ func (i *Incident) isOfSameCluster(scope *localize.Scope, other *Incident) bool 
 		first.Signs.IsInClusterOf(own.Service) && localize.Coincide(i.GetSymptom(), other.GetSymptom()) && i.canShareRequests(scope, other)
 }
 
-// ListSimultaneousIncidents returns the first of incidents and those that coincide with it, if at least three do, and
-// none has a mechanism or a trigger of its own. A lookup or a connection can fail before a call has a span.
+// ListSimultaneousIncidents returns the first of incidents and those that coincide with it, if at least three do or a name
+// was not resolved, and none has a mechanism or a trigger of its own. A lookup or a connection can fail before a call has a span.
 func ListSimultaneousIncidents(incidents []*Incident) (simultaneous []*Incident) {
 	const minCount = 3
 	for _, i := range incidents {
@@ -77,10 +77,18 @@ func ListSimultaneousIncidents(incidents []*Incident) (simultaneous []*Incident)
 			simultaneous = append(simultaneous, i)
 		}
 	}
-	if len(simultaneous) < minCount || simultaneous[0] != incidents[0] {
+	if len(simultaneous) < minCount && !slices.ContainsFunc(simultaneous, (*Incident).hasFailedLookup) ||
+		simultaneous[0] != incidents[0] {
 		return nil
 	}
 	return simultaneous
+}
+
+// hasFailedLookup reports whether the calls of i have never reached their callee, because its name was not resolved.
+func (i *Incident) hasFailedLookup() bool {
+	return i.IsInCalls() && slices.ContainsFunc(i.CallPaths, func(callPath *localize.CallPath) bool {
+		return callPath.Example.Outcome != semconv.OutcomeOK && semconv.IsLookupError(callPath.Example.GetErrorMessage())
+	})
 }
 
 func (i *Incident) lacksOwnCause() bool {
@@ -109,6 +117,7 @@ func BlameNetworkService(scope *localize.Scope, incidents, simultaneous []*Incid
 	m := &Mechanism{Diagnosis: describeSharedFault(first.Candidate, fault), Features: maps.Clone(first.Mechanisms[0].Features)}
 	m.Service, m.Signs = signs.Name, signs
 	m.Features[parameters.SharedServices] += portable.Log(float64(len(simultaneous))) / 4
+	m.Features[parameters.Control] += convertBool(slices.ContainsFunc(simultaneous, (*Incident).hasFailedLookup)) / 2
 	if first.addMechanisms(scope, m); first.Mechanisms[0] != m {
 		return incidents
 	}

@@ -54,7 +54,7 @@ type Division struct {
 }
 
 // Divide returns the groups of scope, whose findings are those of the screen with their Score. It returns nil if so few
-// services are degraded that all can be examined.
+// services are degraded that all can be examined, or if most of them show no degraded calls.
 func Divide(scope *localize.Scope) *Division {
 	var services []*detect.Findings
 	clearCount := 0
@@ -73,6 +73,9 @@ func Divide(scope *localize.Scope) *Division {
 	var symptoms []*detect.Symptom
 	var origins [][]member
 	members := listMembers(scope, services)
+	if 2*countCallers(members) < clearCount { // Without client spans, the origin is any one of them.
+		return nil
+	}
 	keys := slices.SortedFunc(maps.Keys(members), func(left, right origin) int {
 		return cmp.Or(cmp.Compare(left.name, right.name), cmp.Compare(left.kind, right.kind),
 			cmp.Compare(members[left][0].symptom.Signal, members[right][0].symptom.Signal))
@@ -96,6 +99,19 @@ func Divide(scope *localize.Scope) *Division {
 	}
 	d.selectRepresented(services)
 	return d
+}
+
+// countCallers returns the number of clearly degraded services among members whose calls account for a symptom.
+func countCallers(members map[origin][]member) int {
+	isCaller := map[string]bool{}
+	for key, list := range members {
+		for _, m := range list {
+			if m.Score >= 1 && (key.isCall || m.distance > 0) {
+				isCaller[m.Service] = true
+			}
+		}
+	}
+	return len(isCaller)
 }
 
 // divideClass adds one group for the members of all origins or, if few are clear, one for each of those.
@@ -169,7 +185,9 @@ func (d *Division) selectRepresented(services []*detect.Findings) {
 	}
 	for _, g := range d.groups {
 		for _, witness := range g.witnesses {
-			delete(d.isRepresented, witness.Service)
+			if delete(d.isRepresented, witness.Service); g.class == (class{}) {
+				delete(d.isRepresented, witness.origin.name) // A callee without spans can have logs and metrics.
+			}
 		}
 	}
 	changed := slices.DeleteFunc(slices.Clone(services), func(service *detect.Findings) bool {

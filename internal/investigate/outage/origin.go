@@ -29,6 +29,7 @@ type origin struct {
 type member struct {
 	*detect.Findings
 	symptom *detect.Symptom
+	origin  origin
 	// distance is the number of calls between the service and the one whose spans show the origin.
 	distance int
 	// degradedCalleeCount is the number of its callees that are suspects. Each enlarges the sample of its traces.
@@ -81,7 +82,7 @@ func listMembers(scope *localize.Scope, services []*detect.Findings) map[origin]
 			if symptom := &service.Symptoms[index]; localize.IsLocal(symptom) ||
 				!isTraced && symptom == service.FindWorstDegradation() {
 				own := origin{name: service.Service, kind: symptom.Kind, isUntraced: true}
-				t.members[own] = append(t.members[own], member{Findings: service, symptom: symptom})
+				t.members[own] = append(t.members[own], member{Findings: service, symptom: symptom, origin: own})
 			}
 		}
 	}
@@ -107,6 +108,7 @@ func (t tracer) addMember(m member) {
 			break
 		}
 	}
+	m.origin = found
 	t.members[found] = append(t.members[found], m)
 }
 

@@ -30,12 +30,14 @@ func describeSharedFault(d *attribution.Diagnosis) string {
 		verb = "are degraded"
 	}
 	services := fmt.Sprintf("%d services (%s)", len(fault.Services), formatList(fault.Services))
-	if fault.IsWide {
+	if len(fault.Services) == 1 {
+		services = fault.Services[0]
+	} else if fault.IsWide {
 		services = fmt.Sprintf("many services (such as %s)", strings.Join(fault.Services[:min(len(fault.Services), 3)], ", "))
 	}
 	if fault.Key == "" {
 		text := fmt.Sprintf("The calls of %s %s outside their callees", services, verb)
-		if fault.CallExtent == infrastructure.NoEnd {
+		if fault.CallExtent == infrastructure.NoEnd && len(fault.Services) > 1 {
 			text = services + " are degraded together"
 		}
 		if d.Signs != nil && d.Signs.Name == d.Service {
