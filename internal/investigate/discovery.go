@@ -104,7 +104,7 @@ func (a *screenStage) discoverTracedCalls(ctx context.Context) error {
 		!hasDefiniteSymptom(a.scope.Services[a.scope.Root]) {
 		hasNamedCalls, err = a.hasNamedCallsInTenant(ctx) // If so, the healthy root is a leaf.
 	}
-	if isSmall && !hasNamedCalls {
+	if (isSmall || a.isFleetWide) && !hasNamedCalls {
 		names = tracedServices // The fleet may record no client spans between its services.
 	} else if isSmall {
 		names = append(names, producers...) // No attribute names a consumer.
@@ -135,9 +135,16 @@ func (a *screenStage) joinTraces(ctx context.Context, services []string, isSmall
 	if symptoms := a.scope.ListSymptoms(); len(symptoms) > 0 {
 		reference = symptoms[0]
 	}
-	windows := a.scope.SelectWindows(reference, a.scope.SumRates(model.Traces, services...), spanCount)
-	task.Sample = a.selectTraces(services, windows, spanCount)
-	return a.addCalls(ctx, task)
+	rate := a.scope.SumRates(model.Traces, services...)
+	task.Sample = a.selectTraces(services, a.scope.SelectWindows(reference, rate, spanCount), spanCount)
+	if err := a.addCalls(ctx, task); err != nil || isSmall || len(services) < task.TraceCount/2 {
+		return err
+	}
+	// So few traces omit most calls among so many services. A sample of their own spans needs no search of all others.
+	sample := a.selectTraces(services, a.scope.SelectWindows(reference, rate, traceSampleSize), traceSampleSize)
+	result, err := traceRead.runOnOwner(ctx, a.reader, services[0], traceTask{Sample: sample})
+	a.scope.Graph.AddCalls(result.Calls)
+	return err
 }
 
 // joinStalledTraces adds the calls to a few services outside the scope whose traces have stalled, from their last
