@@ -62,10 +62,14 @@ func (a *recoveryStage) findSharedEnd(symptom *detect.Symptom, ended []*detect.S
 	if symptom.LikelyEnd == 0 || symptom.LikelyEnd >= a.scope.Timeline.GetTimes(symptom.Cells).End {
 		return 0 // Its last records are degraded.
 	}
+	endedTimes := slices.Clone(a.windows.explainedTimes) // They hide the symptoms that have ended with them.
 	for _, other := range ended {
-		times := a.scope.Timeline.GetTimes(other.Cells)
-		if (other.Kind == symptom.Kind || isFailure(other) && isFailure(symptom)) && other.Z > symptom.Z &&
-			a.canEndWith(symptom, times) && symptom.LikelyEnd <= times.End+minute+symptom.IntervalNanos {
+		if (other.Kind == symptom.Kind || isFailure(other) && isFailure(symptom)) && other.Z > symptom.Z {
+			endedTimes = append(endedTimes, a.scope.Timeline.GetTimes(other.Cells))
+		}
+	}
+	for _, times := range endedTimes {
+		if a.canEndWith(symptom, times) && symptom.LikelyEnd <= times.End+minute+symptom.IntervalNanos {
 			return times.End
 		}
 	}

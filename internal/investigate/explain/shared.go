@@ -89,7 +89,8 @@ func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fa
 	}
 	isTypical := i.isTypicalOf(scope, fault, symptom)
 	if slices.Contains(fault.Unexplained, edge) && (edge.IsCall || !isTypical) ||
-		best.Kind == attribution.KindRelease && !best.IsOnlyCoincident {
+		// A canary in the faulty zone also differs from the other versions.
+		best.Kind == attribution.KindRelease && !best.IsOnlyCoincident && (!isTypical || !i.hasValueOf(fault)) {
 		return false
 	} else if isTypical {
 		return true

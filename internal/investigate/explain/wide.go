@@ -87,11 +87,17 @@ func (i *Incident) isTypicalOf(scope *localize.Scope, fault *infrastructure.Faul
 		return isExposed && i.canBeInherited()
 	}
 	// The comparison counts a request as slow only if it is about as slow as the calls, which can have timed out.
-	hasValue := slices.ContainsFunc(i.CallPaths[0].Example.GetOrigin().Attributes, func(attribute block.Attribute) bool {
-		return attribute.Key == fault.Key && slices.Contains(fault.Values, attribute.Value.String())
-	})
+	hasValue := i.hasValueOf(fault)
 	if i.CallPaths[0].Kind == detect.Latency {
 		return (hasValue || fault.RequestExtent != infrastructure.NoEnd) && !localize.IsLocal(i.GetSymptom())
 	}
 	return hasValue && fault.FailsRequests
+}
+
+// hasValueOf reports whether the instance that has recorded the example span of i is one of those that fault selects.
+func (i *Incident) hasValueOf(fault *infrastructure.Fault) bool {
+	isSelected := func(attribute block.Attribute) bool {
+		return attribute.Key == fault.Key && slices.Contains(fault.Values, attribute.Value.String())
+	}
+	return len(i.CallPaths) > 0 && slices.ContainsFunc(i.CallPaths[0].Example.GetOrigin().Attributes, isSelected)
 }
