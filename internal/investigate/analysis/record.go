@@ -8,6 +8,7 @@ package analysis
 
 import (
 	"encoding/json"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -108,8 +109,8 @@ func Decode(data []byte) (_ *Record, sizeBytes int64, _ error) {
 // NewRecord indexes content, which must not change afterwards.
 func NewRecord(content *Content) *Record {
 	record := &Record{Content: content, callers: map[string][]string{}, scopes: map[*Findings]*localize.Scope{}}
-	for caller, callees := range content.Callees {
-		for _, callee := range callees {
+	for _, caller := range slices.Sorted(maps.Keys(content.Callees)) {
+		for _, callee := range content.Callees[caller] {
 			record.callers[callee] = append(record.callers[callee], caller)
 		}
 	}
@@ -133,7 +134,7 @@ func (r *Record) indexFindings(findings *Findings) {
 // GetService returns the findings of a service at the tick, or nil.
 func (r *Record) GetService(name string) *detect.Findings { return r.scopes[r.Fleet].Services[name] }
 
-// ListEdges returns what service calls and what calls it, in no particular order.
+// ListEdges returns what service calls and what calls it. Both are sorted.
 func (r *Record) ListEdges(service string) (callees, callers []string) {
 	return r.Callees[service], r.callers[service]
 }

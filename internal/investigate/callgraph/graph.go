@@ -10,8 +10,8 @@ import (
 
 // Graph is the calls between services and their dependencies. The zero value is empty. Its lists are sorted.
 type Graph struct {
-	// ListImpliedEdges, if set, returns further edges of a service. It is called once, when those are first read,
-	// because an investigation of a fleet reads few of them.
+	// ListImpliedEdges, if set, returns further edges of a service. It is called once for each direction, when
+	// that is first read, because an investigation of a fleet reads few of them.
 	ListImpliedEdges func(service string) (callees, callers []string)
 
 	mutex    sync.Mutex // Lets reads, which can add vertices, run concurrently.
@@ -30,7 +30,7 @@ const (
 
 type vertex struct {
 	edges           [2][]string
-	hasImpliedEdges bool
+	hasImpliedEdges [2]bool
 }
 
 func (v *vertex) addEdge(selectedDirection direction, name string) {
@@ -63,18 +63,28 @@ func (g *Graph) listEdges(service string, selectedDirection direction) []string 
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	foundVertex := g.addVertex(service)
-	if g.ListImpliedEdges != nil && !foundVertex.hasImpliedEdges {
-		foundVertex.hasImpliedEdges = true
-		callees, callers := g.ListImpliedEdges(service)
-		for edgeDirection, names := range [...][]string{toCallees: callees, toCallers: callers} {
-			for _, name := range names {
-				if name != service {
-					foundVertex.addEdge(direction(edgeDirection), name)
-				}
-			}
-		}
+	if g.ListImpliedEdges != nil && !foundVertex.hasImpliedEdges[selectedDirection] {
+		foundVertex.hasImpliedEdges[selectedDirection] = true
+		var implied [2][]string
+		implied[toCallees], implied[toCallers] = g.ListImpliedEdges(service)
+		foundVertex.edges[selectedDirection] = mergeNames(foundVertex.edges[selectedDirection], implied[selectedDirection], service)
 	}
 	return slices.Clip(foundVertex.edges[selectedDirection])
+}
+
+// mergeNames returns the sorted union of known and added, without excluded. It changes neither, and shares added if that
+// is the result, because a common callee has thousands of callers and each projection has its own Graph.
+func mergeNames(known, added []string, excluded string) []string {
+	isResult := len(known) == 0
+	for index := 0; index < len(added) && isResult; index++ {
+		isResult = added[index] != excluded && (index == 0 || added[index-1] < added[index])
+	}
+	if isResult {
+		return slices.Clip(added)
+	}
+	names := slices.DeleteFunc(slices.Concat(known, added), func(name string) bool { return name == excluded })
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // ListCallees returns what service calls directly. The caller must not modify the result.

@@ -80,9 +80,11 @@ func (i *Incident) canResultFrom(scope *localize.Scope, fault *infrastructure.Fa
 		return false
 	}
 	// The comparison has not seen a later step, and does not tell failed requests from slow ones.
-	hasOwnFailures := !edge.IsCall && len(i.CallPaths) > 0 && i.CallPaths[0].Kind == detect.Failures
-	if best.Kind == attribution.KindRelease && hasOwnFailures &&
-		(i.GetSymptom().IsEscalation || best.Separator != nil && !fault.FailsRequests) {
+	isOwnRelease := best.Kind == attribution.KindRelease && !edge.IsCall && len(i.CallPaths) > 0
+	isUnlike := isOwnRelease && (i.CallPaths[0].Kind == detect.Failures && !fault.FailsRequests ||
+		fault.IsWide && fault.RequestExtent == infrastructure.ServerEnd && !i.hasValueOf(fault))
+	if isUnlike && best.Separator != nil ||
+		isOwnRelease && i.CallPaths[0].Kind == detect.Failures && i.GetSymptom().IsEscalation {
 		return false
 	} else if slices.Contains(fault.Explained, edge) {
 		return true

@@ -15,22 +15,25 @@ import (
 // the onset of those can precede the release. So the latest requests of that version are traced by themselves.
 
 // GroupHiddenReleases returns a group for each of the latest few releases of services whose failures have none of
-// callPaths that ends in the service itself. Its symptom has no levels until ConfirmHiddenRelease.
+// callPaths that ends in the service itself, or that a wide fault can also slow down. Its symptom has no levels until ConfirmHiddenRelease.
 func (s *Scope) GroupHiddenReleases(callPaths []*CallPath, spanCount float64) (groups []Group) {
 	const maxGroupCount, maxLeadNanos = 16, int64(time.Minute)
 	cells := changepoint.Interval{End: len(s.Timeline.Cells)}
+	isWide := len(s.SelectNotable(func(service *detect.Findings) bool { return service.Score >= 1 && !service.HasDetails })) > 0
 	for _, name := range s.ListExamined() {
 		service := s.Services[name]
 		index := slices.IndexFunc(service.Symptoms, func(symptom detect.Symptom) bool {
-			return symptom.Kind == detect.Failures && symptom.IsTraceable() && !symptom.IsOutbound &&
+			return (isWide || symptom.Kind == detect.Failures && !symptom.IsOutbound) && symptom.IsTraceable() &&
 				!symptom.IsProvisional && symptom.IsOngoing && !symptom.BaselineCells.IsEmpty()
 		})
-		isOwn := func(callPath *CallPath) bool {
-			return callPath.Service == name && callPath.Type == OriginOwn && callPath.Kind == detect.Failures
+		hasOwnOrigin := func(kind detect.Kind) bool {
+			return slices.ContainsFunc(callPaths, func(callPath *CallPath) bool {
+				return callPath.Origin == Origin{Type: OriginOwn, Service: name} && callPath.Kind == kind
+			})
 		}
 		// The sample has no callee, so only client spans tell inherited failures from own ones.
 		if index < 0 || len(service.Rollouts) == 0 || !service.HasCalls || !s.namesAllCalls(name) ||
-			slices.ContainsFunc(callPaths, isOwn) {
+			hasOwnOrigin(detect.Failures) && (!isWide || !hasOwnOrigin(detect.Latency)) {
 			continue
 		}
 		inherited := &service.Symptoms[index]
