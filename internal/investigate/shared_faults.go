@@ -1,12 +1,14 @@
 package investigate
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/investigate/analysis"
 	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/callgraph"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
@@ -27,27 +29,6 @@ type sharedFaultStage struct {
 	symptom *detect.Symptom
 	// known is the diagnosis of the record from which the only one of faults is taken, or nil.
 	known *attribution.Diagnosis
-}
-
-// findWideFault returns the diagnosis of a fault of the infrastructure that the record has during most of symptom, or
-// nil. In a small scope, such a fault looks like one of a callee or of a host.
-func (a *sharedFaultStage) findWideFault(symptom *detect.Symptom) *attribution.Diagnosis {
-	if a.record == nil || a.isFleetWide {
-		return nil
-	}
-	times := a.scope.Timeline.GetTimes(symptom.Cells)
-	for _, episode := range a.record.Episodes {
-		faultTimes := episode.Times
-		if !episode.HasEnded {
-			faultTimes.End = max(faultTimes.End, times.End)
-		}
-		overlap := faultTimes.Intersect(times)
-		if fault := episode.Diagnosis.Shared; fault != nil && fault.IsWide &&
-			2*(overlap.End-overlap.Start) >= times.End-times.Start && a.scope.CanStartAt(symptom, faultTimes.Start) {
-			return episode.Diagnosis
-		}
-	}
-	return nil
 }
 
 // subtractWideFault searches for a fault of the infrastructure before incidents are examined, if they are so many that
@@ -75,18 +56,34 @@ func (a *sharedFaultStage) subtractWideFault(
 	return explain.AbsorbWideFault(a.scope, incidents, a.symptom, a.faults[0]), err
 }
 
-func (a *sharedFaultStage) findFaults(ctx context.Context, incidents []*explain.Incident) (err error) {
-	if len(incidents) == 0 || len(a.faults) > 0 {
+// findFaults sets a.faults. The search of a scope takes a wide fault from the record. That of the fleet refines the
+// diagnosis, and takes it only if its own sample, which differs in each tick, shows none.
+func (a *sharedFaultStage) findFaults(ctx context.Context, incidents []*explain.Incident) error {
+	if len(a.faults) > 0 || !a.isFleetWide && a.adoptWideFault(a.record, incidents) {
 		return nil
 	}
-	symptoms := listRequestSymptoms(incidents)
+	err := a.compareServices(ctx, incidents)
+	if a.isFleetWide && (len(a.faults) == 0 || !a.faults[0].IsWide) {
+		a.adoptWideFault(cmp.Or(a.record, a.followUp.previous), incidents)
+	}
+	return err
+}
+
+// adoptWideFault reports whether record, which can be nil, has a wide fault during one of incidents, and makes that the
+// only one of a.faults.
+func (a *sharedFaultStage) adoptWideFault(record *analysis.Record, incidents []*explain.Incident) bool {
 	for _, incident := range incidents {
 		symptom := incident.FindDatingSymptom()
-		if a.known = a.findWideFault(symptom); a.known != nil {
+		if a.known = record.FindWideFault(a.scope, symptom); a.known != nil {
 			a.symptom, a.faults = symptom, []*infrastructure.Fault{a.known.Shared}
-			return nil
+			return true
 		}
 	}
+	return false
+}
+
+func (a *sharedFaultStage) compareServices(ctx context.Context, incidents []*explain.Incident) (err error) {
+	symptoms := listRequestSymptoms(incidents)
 	if len(symptoms) == 0 {
 		return nil
 	}

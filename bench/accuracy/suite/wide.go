@@ -125,7 +125,8 @@ func (o *outage) planIncidents(scenario loadgen.Scenario) error {
 	return err
 }
 
-// planEarlierIncidents plans scenarios one after another before o.onset, with ticks during each and after its end.
+// planEarlierIncidents plans scenarios one after another before o.onset, each with a bad release that ends with it,
+// and with ticks during each and after its end.
 func (o *outage) planEarlierIncidents(scenarios ...loadgen.Scenario) error {
 	const duration, pause = 90 * time.Second, 130 * time.Second
 	onset := o.onset.Add(-time.Duration(len(scenarios)) * (duration + pause))
@@ -137,7 +138,14 @@ func (o *outage) planEarlierIncidents(scenarios ...loadgen.Scenario) error {
 		if err != nil {
 			return err
 		}
-		o.earlierIncidents, onset = append(o.earlierIncidents, incident), onset.Add(duration+pause)
+		release, err := o.fleet.PlanIncident(loadgen.IncidentOptions{
+			Scenario: loadgen.ScenarioCanaryRelease, Seed: o.Uint64(), AffectsAllSignals: true,
+			Onset: model.Time(onset.Add(duration / 3).UnixNano()), Duration: 2 * duration / 3,
+		})
+		if err != nil {
+			return err
+		}
+		o.earlierIncidents, onset = append(o.earlierIncidents, incident, release), onset.Add(duration+pause)
 		for _, sinceEnd := range [...]time.Duration{0, 50 * time.Second, 70 * time.Second, 110 * time.Second} {
 			o.tickTimes = append(o.tickTimes, onset.Add(sinceEnd-pause))
 		}

@@ -4,11 +4,34 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/investigate/attribution"
 	"github.com/epochstore/epochstore/internal/investigate/detect"
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/model"
 	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
+
+// FindWideFault returns the diagnosis of a fault of the infrastructure that began with symptom, which is of scope, and
+// has lasted for most of it. It returns nil if there is none, or if r is nil. In a small scope, such a fault looks like
+// one of a callee or of a host.
+func (r *Record) FindWideFault(scope *localize.Scope, symptom *detect.Symptom) *attribution.Diagnosis {
+	if r == nil {
+		return nil
+	}
+	times := scope.Timeline.GetTimes(symptom.Cells)
+	for _, episode := range r.Episodes {
+		faultTimes := episode.Times
+		if !episode.HasEnded {
+			faultTimes.End = max(faultTimes.End, times.End)
+		}
+		overlap := faultTimes.Intersect(times)
+		if fault := episode.Diagnosis.Shared; fault != nil && fault.IsWide &&
+			2*(overlap.End-overlap.Start) >= times.End-times.Start && scope.CanStartAt(symptom, faultTimes.Start) {
+			return episode.Diagnosis
+		}
+	}
+	return nil
+}
 
 // A wide episode ends at once in all its services, but those with few records cannot show that for minutes. Each would
 // become a cause of its own, and a later fault of the same services would look like a relapse. So the clearest members
@@ -66,7 +89,10 @@ func (e *Episode) findCommonEnd(scope *localize.Scope, ended []*detect.Symptom) 
 // Each has a margin for the precision of its edges. r can be nil.
 func (r *Record) ListExplainedTimes(endNanos int64) (times []model.TimeRange) {
 	const maxCount = 8
-	for _, episode := range cmp.Or(r, &Record{Content: &Content{}}).Episodes {
+	if r == nil {
+		return nil
+	}
+	for _, episode := range r.Episodes {
 		if episode.HasEnded && episode.Diagnosis.IsWide() && episode.Times.End <= endNanos {
 			times = append(times, model.TimeRange{
 				Start: episode.Times.Start - summary.BucketNanos, End: episode.Times.End + summary.BucketNanos,
