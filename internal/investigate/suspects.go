@@ -189,8 +189,8 @@ func (p *projection) findSuspects(ctx context.Context) ([]suspect, error) {
 	default:
 		windows.current.End = min(windows.current.End, p.record.Current.End)
 	}
-	if task.Layout = detailPrecision.layOutCells(windows); !isLarge || !p.isFleetWide {
-		if task.Services = slices.DeleteFunc(p.scope.ListServices(), p.isMember); len(task.Services) == 0 {
+	if task.Layout = detailPrecision.layOutCells(windows); !isLarge || !p.isFleetWide || p.hasWideEpisode() {
+		if task.Services = slices.DeleteFunc(p.scope.ListServices(), p.newMemberTest()); len(task.Services) == 0 {
 			return nil, nil
 		}
 	}

@@ -137,11 +137,12 @@ func (d *Division) divideClass(c class, origins [][]member) {
 }
 
 // sampleOrigins adds a group whose witnesses are of the clearest of origins, and of the most severe among the first
-// candidateCount.
+// candidateCount. A witness with degraded callees needs their spans too, so the fewest of those precede the severity.
 func (d *Division) sampleOrigins(c class, origins [][]member, candidateCount int) {
 	if clearestCount := 2 * sampledOriginCount / 3; candidateCount > clearestCount {
 		slices.SortStableFunc(origins[clearestCount:candidateCount], func(left, right []member) int {
-			return cmp.Compare(right[0].symptom.Severity, left[0].symptom.Severity)
+			return cmp.Or(cmp.Compare(left[0].degradedCalleeCount, right[0].degradedCalleeCount),
+				cmp.Compare(right[0].symptom.Severity, left[0].symptom.Severity))
 		})
 	}
 	sampled := &group{class: c}

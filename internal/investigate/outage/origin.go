@@ -34,6 +34,8 @@ type member struct {
 	distance int
 	// degradedCalleeCount is the number of its callees that are suspects. Each enlarges the sample of its traces.
 	degradedCalleeCount int
+	// sampledRate is the spans per second of the service and of its callees, all of which such a sample scans.
+	sampledRate float64
 }
 
 func (m member) isClear() bool { return m.Score >= 1 && m.symptom.Evidence >= detect.ClearEvidence }
@@ -50,7 +52,7 @@ func compareWitnesses(left, right member) int {
 	}
 	return cmp.Or(cmp.Compare(left.distance, right.distance), cmp.Compare(getRank(left), getRank(right)),
 		cmp.Compare(min(right.symptom.Evidence, ampleEvidence), min(left.symptom.Evidence, ampleEvidence)),
-		cmp.Compare(left.Rates[model.Traces], right.Rates[model.Traces]))
+		cmp.Compare(left.sampledRate, right.sampledRate))
 }
 
 // tracer follows the degradation of services along their calls.
@@ -64,17 +66,17 @@ func listMembers(scope *localize.Scope, services []*detect.Findings) map[origin]
 	t := tracer{scope, map[origin][]member{}}
 	slices.SortFunc(services, func(left, right *detect.Findings) int { return cmp.Compare(left.Service, right.Service) })
 	for _, service := range services {
-		isTraced, calleeCount := false, 0
+		isTraced, m := false, member{Findings: service, sampledRate: service.Rates[model.Traces]}
 		for _, peer := range service.Peers {
 			if callee := scope.Services[scope.ResolvePeer(peer)]; callee != nil && callee.Score >= detect.MinSuspectScore {
-				calleeCount++
+				m.degradedCalleeCount, m.sampledRate = m.degradedCalleeCount+1, m.sampledRate+callee.Rates[model.Traces]
 			}
 		}
 		for index := range service.Symptoms {
 			if symptom := &service.Symptoms[index]; symptom.Degradation != nil ||
 				symptom.IsTraceable() && symptom.IsOutbound && symptom.Peer != "" {
-				t.addMember(member{Findings: service, symptom: symptom, degradedCalleeCount: calleeCount})
-				isTraced = true
+				m.symptom, isTraced = symptom, true
+				t.addMember(m)
 			}
 		}
 		for index := range service.Symptoms {
