@@ -106,7 +106,8 @@ func (a *explanationStage) explainIncidents(
 	a.addUnexplainedSymptoms(causes)
 	if count := a.outage.AssignVictims(a.scope, causes, !a.request.Current.IsZero()); count > 0 {
 		a.omissions = append(a.omissions, fmt.Sprintf(
-			"%d further services are degraded like those that were examined. A request about each would decide.", count))
+			"%d further services are degraded like those that were examined. A request about each would decide.",
+			count))
 	}
 	for _, cause := range causes {
 		cause.CountDegradedServices()

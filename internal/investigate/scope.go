@@ -217,7 +217,8 @@ func (a *screenStage) maskEndedFaults() {
 		if times.End > current.Start+summary.BucketNanos {
 			a.notes = appendDistinct(a.notes, []string{fmt.Sprintf(
 				"A fault of many services lasted from about %s to %s. Only a request about that time examines it.",
-				report.FormatClock(times.Start+summary.BucketNanos), report.FormatClock(times.End-summary.BucketNanos))})
+				report.FormatClock(times.Start+summary.BucketNanos),
+				report.FormatClock(times.End-summary.BucketNanos))})
 		}
 	}
 }

@@ -32,7 +32,8 @@ type sharedFaultStage struct {
 }
 
 // subtractWideFault searches for a fault of the infrastructure before incidents are examined, if they are so many that
-// one is likely. It returns them without most of those that a wide one explains, which then take no reads and no candidate.
+// one is likely. It returns them without most of those that a wide one explains, which then take no reads and no
+// candidate.
 func (a *sharedFaultStage) subtractWideFault(
 	ctx context.Context, incidents []*explain.Incident,
 ) ([]*explain.Incident, error) {

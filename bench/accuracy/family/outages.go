@@ -35,7 +35,9 @@ func planOutage(addFault func(*Cluster)) func(*Scenario) {
 		addFault(c)
 		if c.DrawBool(0.5) {
 			location := c.Label.Causes[0].Locations[0]
-			isOfService := slices.ContainsFunc(c.Services, func(other *sim.Service) bool { return other.Name == location })
+			isOfService := slices.ContainsFunc(c.Services, func(other *sim.Service) bool {
+				return other.Name == location
+			})
 			c.Scope = c.DrawService(func(service *sim.Service) bool {
 				isReached := reachesService(service, location) || !isOfService && len(service.ListCalls(nil)) > 0
 				return service.Role == sim.RoleServer && isReached && c.GetVisibleRate(service)*c.GetAge() >= 1000
@@ -48,7 +50,9 @@ func planOutage(addFault func(*Cluster)) func(*Scenario) {
 		})
 		version, start := c.DrawVersion(), c.Onset+c.GetAge()*c.DrawUniform(0.2, 0.5)
 		c.ReplaceInstances(service.Instances[:(len(service.Instances)+1)/2], version, start, 10)
-		c.Inject(service, c.GetStep, c.DrawFailures(0.25), func(v *sim.Visit) bool { return v.Instance.Version == version })
+		c.Inject(service, c.GetStep, c.DrawFailures(0.25), func(v *sim.Visit) bool {
+			return v.Instance.Version == version
+		})
 		c.Expect(service.Name, "release")
 	}
 }
@@ -72,7 +76,8 @@ func (c *Cluster) addCommonCallee(name string, role sim.Role, instanceCount int,
 		attemptCount := sim.DrawElement(c.Random, 1, 1, 2, 3)
 		for _, operation := range caller.Operations {
 			operation.Calls = append(operation.Calls, &sim.Call{
-				Callee: callee, Operation: callee.Operations[0], Probability: c.DrawUniform(0.5, 1), AttemptCount: attemptCount,
+				Callee: callee, Operation: callee.Operations[0], Probability: c.DrawUniform(0.5, 1),
+				AttemptCount: attemptCount,
 			})
 		}
 	}

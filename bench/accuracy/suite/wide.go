@@ -167,7 +167,8 @@ func (o *outage) planLocalIncident(
 		}
 		faulty := o.listFaultyServices(incident)
 		isRelated := func(other *loadgen.Incident) bool {
-			return other.FailureRates == nil && (o.callsAny(faulty, other) || o.callsAny(o.listFaultyServices(other), incident))
+			return other.FailureRates == nil &&
+				(o.callsAny(faulty, other) || o.callsAny(o.listFaultyServices(other), incident))
 		}
 		if !loadgen.IsSharedComponent(incident.Causes[0].Service) && isSuitable(incident) &&
 			!slices.ContainsFunc(o.incidents, isRelated) {
@@ -244,7 +245,8 @@ func (o *outage) buildLabel(request client.InvestigationRequest) score.Label {
 	scope := o.fleet.ListScope(request.Service)
 	for _, incident := range o.incidents {
 		cause := incident.Causes[0]
-		expected := score.Expected{Locations: []string{cause.Service}, Values: slices.Sorted(maps.Values(cause.Attributes))}
+		expected := score.Expected{Locations: []string{cause.Service},
+			Values: slices.Sorted(maps.Values(cause.Attributes))}
 		if cause.Service == "" {
 			expected.Locations = expected.Values
 		}
@@ -253,7 +255,9 @@ func (o *outage) buildLabel(request client.InvestigationRequest) score.Label {
 			isPlain := o.countFailures(incident, service.Name) >= plainFailureCount
 			if incident.FailureRates == nil {
 				isPlain = request.Symptom.IsZero() && service.RequestRate >= minFaultyRequestRate &&
-					slices.ContainsFunc(faulty, func(other loadgen.ServiceInfo) bool { return other.Name == service.Name })
+					slices.ContainsFunc(faulty, func(other loadgen.ServiceInfo) bool {
+						return other.Name == service.Name
+					})
 			}
 			return isPlain && (request.Service == "" || slices.Contains(scope, service.Name))
 		})

@@ -85,8 +85,8 @@ func (e *Episode) findCommonEnd(scope *localize.Scope, ended []*detect.Symptom) 
 	return min(ends[len(ends)/2], e.Times.End)
 }
 
-// ListExplainedTimes returns, in ascending order, the times of the latest few wide episodes that have ended by endNanos.
-// Each has a margin for the precision of its edges. r can be nil.
+// ListExplainedTimes returns, in ascending order, the times of the latest few wide episodes that have ended by
+// endNanos. Each has a margin for the precision of its edges. r can be nil.
 func (r *Record) ListExplainedTimes(endNanos int64) (times []model.TimeRange) {
 	const maxCount = 8
 	if r == nil {

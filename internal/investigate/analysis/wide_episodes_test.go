@@ -21,13 +21,16 @@ func TestAWideEpisodeEndsWithItsClearestMembersAndKeepsItsVictims(t *testing.T) 
 	}
 	newSymptom := func(index, end int) *detect.Symptom {
 		return &detect.Symptom{
-			Service: fmt.Sprint("service-", index), Kind: detect.Failures, Signal: model.Traces, Shift: changepoint.Shift{
-				Cells: changepoint.Interval{First: onsetCell, End: end}, Evidence: 30, HasOnset: true, IsOngoing: end == cellCount,
+			Service: fmt.Sprint("service-", index), Kind: detect.Failures, Signal: model.Traces,
+			Shift: changepoint.Shift{
+				Cells: changepoint.Interval{First: onsetCell, End: end}, Evidence: 30, HasOnset: true,
+				IsOngoing: end == cellCount,
 			},
 		}
 	}
 	fault := newSymptom(0, cellCount)
-	diagnosis := &attribution.Diagnosis{Candidate: &localize.Candidate{Links: []localize.Link{{Symptom: fault, Share: 1}}}}
+	links := []localize.Link{{Symptom: fault, Share: 1}}
+	diagnosis := &attribution.Diagnosis{Candidate: &localize.Candidate{Links: links}}
 	for index := 1; index < serviceCount; index++ {
 		diagnosis.AddVictim(newSymptom(index, cellCount))
 	}
@@ -58,6 +61,7 @@ func TestAWideEpisodeEndsWithItsClearestMembersAndKeepsItsVictims(t *testing.T) 
 	episode, times := recovered.Episodes[0], recovered.ListExplainedTimes(now)
 	if episode.Times.End != endCell*summary.BucketNanos || !episode.HasMember("service-39") || len(times) != 1 ||
 		times[0].Intersect(episode.Times) != episode.Times || len(record.ListExplainedTimes(now)) > 0 {
-		t.Errorf("episode=%+v and explained_times=%v, expected the end of the witnesses and all victims", episode, times)
+		t.Errorf("episode=%+v and explained_times=%v, expected the end of the witnesses and all victims", episode,
+			times)
 	}
 }

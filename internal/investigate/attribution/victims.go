@@ -9,7 +9,8 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 )
 
-// AddVictim adds the service of symptom, which can be of any timeline, to d.Victims. It keeps the worst symptom of each.
+// AddVictim adds the service of symptom, which can be of any timeline, to d.Victims. It keeps the worst symptom of
+// each.
 func (d *Diagnosis) AddVictim(symptom *detect.Symptom) {
 	if d.Victims == nil {
 		d.Victims = map[string]*detect.Symptom{}
@@ -66,7 +67,9 @@ func (d *Diagnosis) LinkVictims(scope *localize.Scope, fault *detect.Symptom) {
 	})
 	candidate := *d.Candidate
 	for _, victim := range victims[:min(len(victims), maxLinkCount)] {
-		if !slices.ContainsFunc(candidate.Links, func(link localize.Link) bool { return link.Service == victim.Service }) {
+		if !slices.ContainsFunc(candidate.Links, func(link localize.Link) bool {
+			return link.Service == victim.Service
+		}) {
 			link := localize.Link{Symptom: victim.CopyWithTimesOf(fault), Share: 1}
 			candidate.Links = append(slices.Clip(candidate.Links), link)
 		}

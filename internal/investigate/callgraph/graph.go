@@ -67,13 +67,14 @@ func (g *Graph) listEdges(service string, selectedDirection direction) []string 
 		foundVertex.hasImpliedEdges[selectedDirection] = true
 		var implied [2][]string
 		implied[toCallees], implied[toCallers] = g.ListImpliedEdges(service)
-		foundVertex.edges[selectedDirection] = mergeNames(foundVertex.edges[selectedDirection], implied[selectedDirection], service)
+		foundVertex.edges[selectedDirection] =
+			mergeNames(foundVertex.edges[selectedDirection], implied[selectedDirection], service)
 	}
 	return slices.Clip(foundVertex.edges[selectedDirection])
 }
 
-// mergeNames returns the sorted union of known and added, without excluded. It changes neither, and shares added if that
-// is the result, because a common callee has thousands of callers and each projection has its own Graph.
+// mergeNames returns the sorted union of known and added, without excluded. It changes neither, and shares added if
+// that is the result, because a common callee has thousands of callers and each projection has its own Graph.
 func mergeNames(known, added []string, excluded string) []string {
 	isResult := len(known) == 0
 	for index := 0; index < len(added) && isResult; index++ {

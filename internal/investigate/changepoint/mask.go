@@ -6,8 +6,8 @@ import (
 	"github.com/epochstore/epochstore/internal/model"
 )
 
-// MaskTimes appends to t.MaskedCells the cells of which times, which follows all earlier ones, has a large part. A longer
-// cell dilutes a fault, and can be the only baseline.
+// MaskTimes appends to t.MaskedCells the cells of which times, which follows all earlier ones, has a large part. A
+// longer cell dilutes a fault, and can be the only baseline.
 func (t *Timeline) MaskTimes(times model.TimeRange) {
 	const minShareDivisor = 8
 	var masked Interval

@@ -12,7 +12,8 @@ func TestAFaultAfterMaskedOnesHasItsOwnOnsetAndBaseline(t *testing.T) {
 	faults := []Interval{{60, 75}, {95, 110}, {135, cellCount}}
 	timeline, series := &Timeline{CurrentStart: cellCount - 30, IsOpen: true}, make(Series, cellCount)
 	for cell := range cellCount {
-		timeline.Cells = append(timeline.Cells, model.TimeRange{Start: int64(cell) * cellNanos, End: int64(cell+1) * cellNanos})
+		timeline.Cells = append(timeline.Cells,
+			model.TimeRange{Start: int64(cell) * cellNanos, End: int64(cell+1) * cellNanos})
 		series[cell] = Sample{Sum: 1, Weight: 1000}
 	}
 	for _, fault := range faults {

@@ -153,8 +153,10 @@ func (s *Symptom) IsTraceable() bool {
 // CopyWithTimesOf returns s with the cells and the onset of other, which can be of another timeline.
 func (s *Symptom) CopyWithTimesOf(other *Symptom) *Symptom {
 	moved := *s
-	moved.Shift, moved.Onset, moved.OnsetBounds, moved.BeforeOnset = other.Shift, other.Onset, other.OnsetBounds, other.BeforeOnset
-	moved.Baseline, moved.Current, moved.Effect, moved.Z, moved.Evidence = s.Baseline, s.Current, s.Effect, s.Z, s.Evidence
+	moved.Shift, moved.Onset, moved.OnsetBounds, moved.BeforeOnset =
+		other.Shift, other.Onset, other.OnsetBounds, other.BeforeOnset
+	moved.Baseline, moved.Current, moved.Effect, moved.Z, moved.Evidence =
+		s.Baseline, s.Current, s.Effect, s.Z, s.Evidence
 	return &moved
 }
 

@@ -68,8 +68,9 @@ func (i *Incident) isOfSameCluster(scope *localize.Scope, other *Incident) bool 
 		first.Signs.IsInClusterOf(own.Service) && localize.Coincide(i.GetSymptom(), other.GetSymptom()) && i.canShareRequests(scope, other)
 }
 
-// ListSimultaneousIncidents returns the first of incidents and those that coincide with it, if at least three do or a name
-// was not resolved, and none has a mechanism or a trigger of its own. A lookup or a connection can fail before a call has a span.
+// ListSimultaneousIncidents returns the first of incidents and those that coincide with it, if at least three do or a
+// name was not resolved, and none has a mechanism or a trigger of its own. A lookup or a connection can fail before a
+// call has a span.
 func ListSimultaneousIncidents(incidents []*Incident) (simultaneous []*Incident) {
 	const minCount = 3
 	for _, i := range incidents {
@@ -87,7 +88,8 @@ func ListSimultaneousIncidents(incidents []*Incident) (simultaneous []*Incident)
 // hasFailedLookup reports whether the calls of i have never reached their callee, because its name was not resolved.
 func (i *Incident) hasFailedLookup() bool {
 	return i.IsInCalls() && slices.ContainsFunc(i.CallPaths, func(callPath *localize.CallPath) bool {
-		return callPath.Example.Outcome != semconv.OutcomeOK && semconv.IsLookupError(callPath.Example.GetErrorMessage())
+		return callPath.Example.Outcome != semconv.OutcomeOK &&
+			semconv.IsLookupError(callPath.Example.GetErrorMessage())
 	})
 }
 

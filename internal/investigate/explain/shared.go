@@ -38,7 +38,8 @@ func MergeSharedFault(
 		// The evidence is relative to the faults of single services, of which the best mechanism is one.
 		const evidenceScale, maxEvidence = 10, 40
 		features := maps.Clone(first.Mechanisms[0].Features)
-		evidence := max(faults[0].Evidence, maxEvidence*convertBool(faults[0].IsWide)) // The rest of the scope adds to it.
+		// The rest of the scope adds to it.
+		evidence := max(faults[0].Evidence, maxEvidence*convertBool(faults[0].IsWide))
 		features[parameters.SharedServices] += min(evidence, maxEvidence) / evidenceScale
 		features[parameters.SeparationDeficit] += compressValue((faults[0].Evidence - fault.Evidence) / 2)
 		mechanisms = append(mechanisms, &Mechanism{Diagnosis: describeSharedFault(candidate, fault), Features: features})

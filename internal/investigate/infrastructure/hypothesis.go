@@ -65,8 +65,8 @@ type gain struct {
 }
 
 // usualAffectedShare is that of the exposed groups which a fault degrades. A slow disk spares a service without files.
-// A fault of all calls can have partialAffectedShare instead, as one of DNS spares the clients that cache names. It would
-// otherwise lose to a zone, which is taken to have a third of the callees whose placement is unknown.
+// A fault of all calls can have partialAffectedShare instead, as one of DNS spares the clients that cache names. It
+// would otherwise lose to a zone, which is taken to have a third of the callees whose placement is unknown.
 const usualAffectedShare, partialAffectedShare = 0.8, 0.4
 
 // faultCost is the log odds against a further, unrelated fault at the same time.

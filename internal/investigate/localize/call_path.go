@@ -43,7 +43,8 @@ type CallPath struct {
 	IsCallerSlow bool `cbor:"15,keyasint,omitempty"`
 	// HasHandler means that Example is a call whose handler has a span. Otherwise the fault can be inside the callee.
 	HasHandler bool `cbor:"30,keyasint,omitempty"`
-	// Requests has, for the baseline and the current window, the sampled requests and those that have led to the origin.
+	// Requests has, for the baseline and the current window, the sampled requests and those that have led to the
+	// origin.
 	Requests [2]changepoint.Sample `cbor:"31,keyasint"`
 	// IsTruncated means that the degradation is in calls to a service outside the sample. The sender of the request
 	// sets it.

@@ -15,11 +15,14 @@ import (
 // the onset of those can precede the release. So the latest requests of that version are traced by themselves.
 
 // GroupHiddenReleases returns a group for each of the latest few releases of services whose failures have none of
-// callPaths that ends in the service itself, or that a wide fault can also slow down. Its symptom has no levels until ConfirmHiddenRelease.
+// callPaths that ends in the service itself, or that a wide fault can also slow down. Its symptom has no levels until
+// ConfirmHiddenRelease.
 func (s *Scope) GroupHiddenReleases(callPaths []*CallPath, spanCount float64) (groups []Group) {
 	const maxGroupCount, maxLeadNanos = 16, int64(time.Minute)
 	cells := changepoint.Interval{End: len(s.Timeline.Cells)}
-	isWide := len(s.SelectNotable(func(service *detect.Findings) bool { return service.Score >= 1 && !service.HasDetails })) > 0
+	isWide := len(s.SelectNotable(func(service *detect.Findings) bool {
+		return service.Score >= 1 && !service.HasDetails
+	})) > 0
 	for _, name := range s.ListExamined() {
 		service := s.Services[name]
 		index := slices.IndexFunc(service.Symptoms, func(symptom detect.Symptom) bool {
@@ -45,8 +48,8 @@ func (s *Scope) GroupHiddenReleases(callPaths []*CallPath, spanCount float64) (g
 			continue
 		}
 		symptom := &detect.Symptom{
-			Service: name, Kind: detect.Failures, Signal: model.Traces, Unit: detect.UnitRatio, Version: rollout.Version,
-			IsEscalation: true, IsOwn: true,
+			Service: name, Kind: detect.Failures, Signal: model.Traces, Unit: detect.UnitRatio,
+			Version: rollout.Version, IsEscalation: true, IsOwn: true,
 		}
 		first := s.Timeline.FindCell(cells, rollout.Times.Start)
 		symptom.Cells = changepoint.Interval{First: first, End: inherited.Cells.End}
@@ -68,8 +71,8 @@ func (s *Scope) GroupHiddenReleases(callPaths []*CallPath, spanCount float64) (g
 	return groups[:min(len(groups), maxGroupCount)]
 }
 
-// ConfirmHiddenRelease reports whether callPath, which is of one of GroupHiddenReleases, shows more failures outside all
-// calls beyond chance. It then sets the levels of its symptom.
+// ConfirmHiddenRelease reports whether callPath, which is of one of GroupHiddenReleases, shows more failures outside
+// all calls beyond chance. It then sets the levels of its symptom.
 func (s *Scope) ConfirmHiddenRelease(callPath *CallPath) bool {
 	symptom, baseline, current := callPath.Symptom, callPath.Requests[0], callPath.Requests[1]
 	if callPath.Type != OriginOwn || callPath.Kind != detect.Failures || callPath.HasUnrecordedCalls() ||

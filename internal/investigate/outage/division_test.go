@@ -31,7 +31,8 @@ func newService(name, callee string, kind semconv.PeerKind, isFailing bool) *det
 	if isFailing {
 		service.Score, service.Symptoms = 2, []detect.Symptom{{
 			Shift: changepoint.Shift{
-				Cells: changepoint.Interval{First: 7, End: cellCount}, Evidence: 40, Z: 20, IsOngoing: true, HasOnset: true,
+				Cells: changepoint.Interval{First: 7, End: cellCount}, Evidence: 40, Z: 20, IsOngoing: true,
+				HasOnset: true,
 			},
 			Service: name, Kind: detect.Failures, Signal: model.Traces, Severity: 0.5, Degradation: degradation,
 		}}
@@ -43,14 +44,17 @@ func newScope(services []*detect.Findings) *localize.Scope {
 	scope := &localize.Scope{Timeline: &changepoint.Timeline{}}
 	for index := range int64(cellCount) {
 		start := (100 + index) * int64(time.Minute)
-		scope.Timeline.Cells = append(scope.Timeline.Cells, model.TimeRange{Start: start, End: start + int64(time.Minute)})
+		scope.Timeline.Cells = append(scope.Timeline.Cells,
+			model.TimeRange{Start: start, End: start + int64(time.Minute)})
 	}
 	scope.SetFleet(services)
 	return scope
 }
 
 // listChains returns chainCount callers of the databases that getDatabase names, each with a caller of its own.
-func listChains(chainCount int, getDatabase func(index int) (name string, isFailing bool)) (services []*detect.Findings) {
+func listChains(
+	chainCount int, getDatabase func(index int) (name string, isFailing bool),
+) (services []*detect.Findings) {
 	for index := range chainCount {
 		database, isFailing := getDatabase(index)
 		store := fmt.Sprint("store-", index)
@@ -75,7 +79,8 @@ func TestTheExaminedServicesDoNotGrowWithTheExtentOfAFault(t *testing.T) {
 			services[len(services)-2].LastRolloutNanos = 108 * int64(time.Minute)
 			scope := newScope(services)
 			examined := listExamined(scope, Divide(scope))
-			if !slices.Contains(examined, "unrelated") || !slices.Contains(examined, fmt.Sprint("entry-", chainCount-1)) {
+			if !slices.Contains(examined, "unrelated") ||
+				!slices.Contains(examined, fmt.Sprint("entry-", chainCount-1)) {
 				t.Errorf("%s: examined=%v, expected the unrelated fault and the released victim", name, examined)
 			}
 			counts = append(counts, len(examined))
@@ -88,8 +93,11 @@ func TestTheExaminedServicesDoNotGrowWithTheExtentOfAFault(t *testing.T) {
 
 func TestOnlyServicesThatACauseReachesBecomeItsVictims(t *testing.T) {
 	const chainCount = 200
-	scope := newScope(listChains(chainCount, func(index int) (string, bool) { return fmt.Sprint("db-", index%2), true }))
-	division, cause := Divide(scope), &attribution.Diagnosis{Candidate: &localize.Candidate{Service: "db-0"}, Service: "db-0"}
+	scope := newScope(listChains(chainCount, func(index int) (string, bool) {
+		return fmt.Sprint("db-", index%2), true
+	}))
+	division, cause := Divide(scope), &attribution.Diagnosis{Candidate: &localize.Candidate{Service: "db-0"},
+		Service: "db-0"}
 	examined := listExamined(scope, division)
 	for _, name := range examined {
 		service := scope.Services[name]
@@ -101,7 +109,7 @@ func TestOnlyServicesThatACauseReachesBecomeItsVictims(t *testing.T) {
 	cause.CountDegradedServices()
 	if cause.DegradedCount != chainCount || remainingCount != chainCount-witnessCount ||
 		cause.Victims["entry-198"] == nil || cause.Victims["entry-199"] != nil {
-		t.Errorf("degraded_count=%d and remaining_count=%d, expected the chains of db-0 and the unexamined ones of db-1",
+		t.Errorf("degraded_count=%d and remaining_count=%d, expected the chains of db-0 and the rest of db-1",
 			cause.DegradedCount, remainingCount)
 	}
 }
@@ -113,7 +121,8 @@ func TestAFaultOfAllCallsNeedsMoreThanAFewCalleesWithOneOnset(t *testing.T) {
 		}))
 		fault := &infrastructure.Fault{CalleeClass: infrastructure.Datastores, CallExtent: infrastructure.ClientEnd}
 		for index := range 4 {
-			edge := infrastructure.Edge{Service: fmt.Sprint("store-", index), Callee: fmt.Sprint("db-", index), IsCall: true}
+			edge := infrastructure.Edge{Service: fmt.Sprint("store-", index), Callee: fmt.Sprint("db-", index),
+				IsCall: true}
 			fault.Services, fault.Explained = append(fault.Services, edge.Service), append(fault.Explained, edge)
 		}
 		faults := Divide(scope).WeighBreadth(scope, []*infrastructure.Fault{fault})

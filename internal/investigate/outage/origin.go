@@ -64,11 +64,14 @@ type tracer struct {
 // listMembers returns the members of each origin. A service can be one of several. It sorts services.
 func listMembers(scope *localize.Scope, services []*detect.Findings) map[origin][]member {
 	t := tracer{scope, map[origin][]member{}}
-	slices.SortFunc(services, func(left, right *detect.Findings) int { return cmp.Compare(left.Service, right.Service) })
+	slices.SortFunc(services, func(left, right *detect.Findings) int {
+		return cmp.Compare(left.Service, right.Service)
+	})
 	for _, service := range services {
 		isTraced, m := false, member{Findings: service, sampledRate: service.Rates[model.Traces]}
 		for _, peer := range service.Peers {
-			if callee := scope.Services[scope.ResolvePeer(peer)]; callee != nil && callee.Score >= detect.MinSuspectScore {
+			if callee := scope.Services[scope.ResolvePeer(peer)]; callee != nil &&
+				callee.Score >= detect.MinSuspectScore {
 				m.degradedCalleeCount, m.sampledRate = m.degradedCalleeCount+1, m.sampledRate+callee.Rates[model.Traces]
 			}
 		}

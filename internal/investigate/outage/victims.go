@@ -53,7 +53,9 @@ func (g *group) findCause(causes []*attribution.Diagnosis) int {
 	for index, cause := range causes {
 		count := 0
 		for _, witness := range g.witnesses {
-			if slices.ContainsFunc(cause.Links, func(link localize.Link) bool { return link.Service == witness.Service }) {
+			if slices.ContainsFunc(cause.Links, func(link localize.Link) bool {
+				return link.Service == witness.Service
+			}) {
 				count++
 			}
 		}
@@ -89,13 +91,15 @@ func (d *Division) newReachTest(scope *localize.Scope, cause *attribution.Diagno
 func selectImpact(m member) *detect.Symptom {
 	impact := m.symptom
 	getRank := func(symptom *detect.Symptom) (rank float64) {
-		if symptom.IsTraceable() && !symptom.IsOutbound && !symptom.IsProvisional && symptom.Host+symptom.Version == "" {
+		if symptom.IsTraceable() && !symptom.IsOutbound && !symptom.IsProvisional &&
+			symptom.Host+symptom.Version == "" {
 			rank = 2
 		}
 		return rank + symptom.Severity
 	}
 	for index := range m.Symptoms {
-		if symptom := &m.Symptoms[index]; cmp.Less(getRank(impact), getRank(symptom)) && localize.Coincide(symptom, m.symptom) {
+		if symptom := &m.Symptoms[index]; cmp.Less(getRank(impact), getRank(symptom)) &&
+			localize.Coincide(symptom, m.symptom) {
 			impact = symptom
 		}
 	}

@@ -33,7 +33,8 @@ func describeSharedFault(d *attribution.Diagnosis) string {
 	if len(fault.Services) == 1 {
 		services = fault.Services[0]
 	} else if fault.IsWide {
-		services = fmt.Sprintf("many services (such as %s)", strings.Join(fault.Services[:min(len(fault.Services), 3)], ", "))
+		services = fmt.Sprintf("many services (such as %s)",
+			strings.Join(fault.Services[:min(len(fault.Services), 3)], ", "))
 	}
 	if fault.Key == "" {
 		text := fmt.Sprintf("The calls of %s %s outside their callees", services, verb)
