@@ -15,7 +15,8 @@ func detectSymptoms(ctx context.Context, details *detectionStage, named *namedSt
 	examineOutcomes := func(ctx context.Context) error {
 		return (&outcomeStage{details.scopeReader, details.gaps, details.findObservedStart()}).examineOutcomes(ctx)
 	}
-	if err := runSteps(ctx, details.boundMissingTraffic, details.examineScope, details.waitIfDegraded); err != nil {
+	if err := runSteps(ctx, details.boundMissingTraffic, details.examineScope, details.limitYoungSymptoms,
+		details.waitIfDegraded); err != nil {
 		return nil, err
 	}
 	segments := &segmentStage{scopeReader: details.scopeReader}

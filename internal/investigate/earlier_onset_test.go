@@ -68,3 +68,21 @@ func TestAnOngoingFaultPrecedesAGreaterOneThatHasEnded(t *testing.T) {
 		t.Errorf("causes=%q, expected payments and then ledger", formatCauses(result))
 	}
 }
+
+func TestAFaultThatEndedBeforeTheFirstTickIsFoundBesideAnEpisode(t *testing.T) {
+	t.Parallel()
+	data := newTelemetry()
+	data.addHealthyServices(2*smallScopeSize, -1500)
+	for seconds := range data.generateTimes(-1500, 0, 5) {
+		data.addRequest(seconds, data.drawHop("ledger", 2, selectValue(seconds > -700 && seconds < -500, 0.5, 0)))
+		data.addRequest(seconds, data.drawHop("payments", 2, selectValue(seconds > -460, 0.2, 0)))
+	}
+	engine := data.newTickingEngine()
+	for _, sealSeconds := range [...]float64{-395, -255, -125, 5} {
+		engine.runTick(t, sealSeconds)
+	}
+	result := engine.investigate(t, Request{Current: newTestWindow(-700, -400)})
+	if causes := formatCauses(result); !strings.Contains(causes, "ledger") {
+		t.Errorf("causes=%q, expected ledger among them", causes)
+	}
+}

@@ -70,3 +70,36 @@ func TestServicesBetweenTwoScrapesAreNotSilent(t *testing.T) {
 	}
 	checkCauses(t, data.analyze(t, Request{}), "")
 }
+
+func TestErrorLogsThatRecurAreNoCauseAmongManyServices(t *testing.T) {
+	t.Parallel()
+	for hasRecurred, expected := range map[bool]string{false: "payments service map[]", true: ""} {
+		data := newTelemetry()
+		data.addHealthyServices(300, -60)
+		for seconds := -3600.0; seconds < 0; seconds += 6 {
+			hop := data.drawHop("payments", 1, 0)
+			if data.addRequest(seconds, hop); seconds > -400 || hasRecurred && seconds > -2900 && seconds < -1900 {
+				data.addLog(hop.testInstance, seconds, "reconciliation has failed", true)
+			}
+		}
+		checkCauses(t, data.analyze(t, Request{}), expected)
+	}
+}
+
+func TestASmallSlowdownIsDriftAmongManyServicesUnlessItIsAbrupt(t *testing.T) {
+	t.Parallel()
+	for rampSeconds, expected := range map[float64]string{1: "payments service map[]", 120: ""} {
+		data := newTelemetry()
+		data.addHealthyServices(300, -60)
+		for seconds := range data.generateTimes(-3000, 0, 3) {
+			hop := data.drawHop("payments", 1, 0)
+			hop.ownMillis = 200 + 250*min(max((seconds+240)/rampSeconds, 0), 1)
+			data.addRequest(seconds, hop)
+		}
+		result := data.analyze(t, Request{})
+		if checkCauses(t, result, expected); !strings.Contains(fmt.Sprint(result.Summary, result.Gaps), "payments is slow") {
+			t.Errorf("ramp_seconds=%g: gaps=%q, expected the slowdown", rampSeconds, result.Gaps)
+		}
+		checkCauses(t, data.analyze(t, Request{Service: "payments"}), "payments service map[]")
+	}
+}

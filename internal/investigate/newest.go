@@ -64,9 +64,9 @@ func layOutNewestDetails(endNanos int64) cellLayout {
 }
 
 // findNewestChange returns the young symptoms of services, or of the whole tenant if that is nil, and the others that
-// began after examinedEndNanos. They are beyond chance among serviceCount services.
+// began after examinedEndNanos. They are beyond chance among serviceCount services, and have breadth.
 func (r reader) findNewestChange(
-	ctx context.Context, services []string, serviceCount int, examinedEndNanos int64,
+	ctx context.Context, services []string, serviceCount int, breadth detect.YoungBreadth, examinedEndNanos int64,
 ) (change newestChange, _ error) {
 	const recentNanos = 30 * second
 	sealedAt := r.snapshot.Epoch.SealedAt
@@ -79,6 +79,7 @@ func (r reader) findNewestChange(
 		return change, err
 	}
 	slices.SortFunc(findings, func(left, right *detect.Findings) int { return strings.Compare(left.Service, right.Service) })
+	breadth.LimitSymptoms(findings)
 	detect.SelectSymptoms(findings, serviceCount)
 	timeline := layOutNewestDetails(current.End).buildTimeline()
 	var symptoms []*detect.Symptom
@@ -107,7 +108,7 @@ func (a *scopeReader) findNewestChangeOfScope(ctx context.Context, examinedEndNa
 	} else if a.scope.Root != "" {
 		services = a.scope.ListServices()
 	}
-	return a.findNewestChange(ctx, services, len(a.scope.Services), examinedEndNanos)
+	return a.findNewestChange(ctx, services, len(a.scope.Services), detect.YoungBreadth{}, examinedEndNanos)
 }
 
 // findNewestChangeOfFleet is findNewestChange for the tick after previous, which can be nil.
@@ -116,7 +117,13 @@ func (r reader) findNewestChangeOfFleet(ctx context.Context, previous *analysis.
 	if previous != nil {
 		serviceCount = len(previous.Fleet.Services)
 	}
-	return r.findNewestChange(ctx, nil, serviceCount, getDefaultEnd(r.snapshot.Epoch.SealedAt))
+	return r.findNewestChange(ctx, nil, serviceCount, previous.GetYoungBreadth(), getDefaultEnd(r.snapshot.Epoch.SealedAt))
+}
+
+// limitYoungSymptoms keeps a tick from taking the bursts that its fleet often has for episodes.
+func (a *detectionStage) limitYoungSymptoms(context.Context) error {
+	a.followUp.previous.GetYoungBreadth().LimitSymptoms(slices.Collect(a.scope.IterateNotable()))
+	return nil
 }
 
 // checkNewestCells keeps a projection without an episode from missing what has begun in its window since its record.

@@ -146,7 +146,7 @@ func (p *projection) listEndedSuspects() (suspects []suspect) {
 		if p.isLargeScope() && !p.request.Current.IsZero() && !isListed && isDefinite(symptom) &&
 			p.scope.Services[symptom.Service] != nil && !p.isMember(symptom.Service) && !p.isOfEndedOutage(symptom) &&
 			p.scope.Timeline.GetTimes(symptom.Cells).Overlaps(p.windows.current) &&
-			(len(p.episodes) == 0 || symptom.Evidence >= 2*detect.ClearEvidence) {
+			(len(p.episodes) == 0 || symptom.Evidence >= analysis.GrossEvidence) {
 			suspects = append(suspects, suspect{Service: symptom.Service, Evidence: symptom.Evidence})
 		}
 	}

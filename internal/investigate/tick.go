@@ -123,12 +123,16 @@ func (r reader) trackEpisodes(ctx context.Context, found *search, previous *anal
 		return nil, err
 	}
 	content := found.buildContent()
-	retests, err := r.retestEpisodes(ctx, previous, content.ListMissingEpisodes(previous), content.Current.End)
+	// A lower threshold would prolong each burst.
+	missing := slices.DeleteFunc(content.ListMissingEpisodes(previous), (*analysis.Episode).IsYoung)
+	retests, err := r.retestEpisodes(ctx, previous, missing, content.Current.End)
 	if err != nil {
 		return nil, err
 	}
 	content.AdoptCauses(retests)
 	content.TrackEpisodes(previous, retests, r.snapshot.RetainedFrom.GetLatest())
+	content.TrackBursts(previous)
+	content.ExcludeUntrackedFaults(previous)
 	content.DateSearch(previous)
 	return content, nil
 }

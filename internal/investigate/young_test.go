@@ -119,3 +119,25 @@ func TestAProjectionAccountsForRecordsThatAreNewerThanItsTick(t *testing.T) {
 		}
 	}
 }
+
+func TestAFleetWithFrequentBurstsNeedsABroaderYoungEpisode(t *testing.T) {
+	t.Parallel()
+	data, burstStarts := newTelemetry(), []float64{-200, -100, 0}
+	for index, start := range burstStarts {
+		for seconds := range data.generateTimes(-600, lastRecordSeconds, 12) {
+			share := selectValue(seconds > start && seconds < start+5, 0.5, 0)
+			data.addRequest(seconds, data.drawHop(fmt.Sprint("service-", index), 2, share))
+		}
+	}
+	data.addHealthyServices(2*smallScopeSize, -600)
+	engine := data.newTickingEngine()
+	for index, start := range burstStarts {
+		engine.runTick(t, start-35)
+		engine.runTick(t, start+5)
+		if count, expected := len(engine.record.ListOngoingEpisodes()), selectValue(index < 2, 1, 0); count != expected {
+			t.Errorf("burst index=%d has episode_count=%d, expected %d", index, count, expected)
+		}
+	}
+	checkInconclusive(t, engine.investigate(t, Request{}))
+	checkCauses(t, engine.investigate(t, Request{Service: "service-2"}), "service-2 service map[]")
+}

@@ -222,8 +222,8 @@ func (s *Scenario) addHealthyGraphs(input *store.Input, serviceCount int, export
 		graph.Fleet = sim.DrawFleet(random, random, fmt.Sprintf("unit%d-", index+1), servicesPerGraph-1, s.Duration)
 		graph.Entry, graph.Telemetry = graph.Services[0], s.Telemetry
 		graph.setDemand(min(0.5, 4.0*servicesPerGraph/float64(serviceCount)))
-		if s.addedGraphRate > 0 {
-			graph.SetRate(s.addedGraphRate * random.DrawLogNormal(1))
+		if s.planAddedGraph != nil {
+			s.planAddedGraph(graph)
 		}
 		graph.addConfounders()
 		output, err := graph.Run(input.Now, exportRandom)

@@ -51,13 +51,19 @@ func ListHealthy() []Family {
 	return append(families, routine...)
 }
 
-// Large are healthy tenants with many services.
+// Large are healthy tenants with many services, and the fault that their drift resembles most.
 var Large = []Family{
 	{Name: "services_400", Plan: planWholeTenant, ServiceCount: 400, History: Range{600, 1800}, Needs: SparsePoints},
 	{Name: "services_4000", Plan: planWholeTenant, ServiceCount: 4000, History: Range{600, 720}, Needs: SparsePoints},
+	{Name: "slowdown_among_400", Plan: planFleetSlowdown, ServiceCount: 400, History: Range{600, 1800}, Needs: SparsePoints},
 }
 
 func planWholeTenant(s *Scenario) { s.Scope = nil }
+
+func planFleetSlowdown(s *Scenario) {
+	planWholeTenant(s)
+	planServiceSlowdown(s)
+}
 
 func planShortRecording(s *Scenario) { s.Telemetry.ExportInterval, s.HasWindows = 5, true }
 

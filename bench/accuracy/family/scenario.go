@@ -40,8 +40,8 @@ type Scenario struct {
 	current, baseline sim.Interval
 
 	isRejected, isGradual bool
-	// addedGraphRate, if positive, is the median requests per second of the added healthy call graphs.
-	addedGraphRate float64
+	// planAddedGraph, if set, changes each added healthy call graph.
+	planAddedGraph func(*Scenario)
 	// reservedServices have been drawn, so that no other fault or rollout changes them.
 	reservedServices []*sim.Service
 }

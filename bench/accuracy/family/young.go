@@ -63,15 +63,32 @@ func planBroadFailures(s *Scenario) {
 // release, restart, rescaling or other harmless change.
 var Quiet = []Family{
 	newQuietFamily("dense_200", 200, 3, Traces),
+	newQuietFamily("bursts_100", 100, 4, Traces, addRareBursts),
 	newQuietFamily("sparse_1000", 1000, 0.5, Traces),
 	newQuietFamily("sparse_4000", 4000, 0.2, 0),
 	newQuietFamily("untraced_1000", 1000, 1, NoTraces),
 }
 
 // newQuietFamily returns 100 minutes of call graphs that each get about medianRate requests per second.
-func newQuietFamily(name string, serviceCount int, medianRate float64, needs Need) Family {
+func newQuietFamily(name string, serviceCount int, medianRate float64, needs Need, plans ...func(*Scenario)) Family {
 	return Family{
 		Name: name, ServiceCount: serviceCount, Needs: needs | SparsePoints, History: Range{6000, 6000},
-		Plan: func(s *Scenario) { s.Scope, s.HasWindows, s.addedGraphRate = nil, false, medianRate },
+		Plan: func(s *Scenario) {
+			s.Scope, s.HasWindows = nil, false
+			s.planAddedGraph = func(graph *Scenario) {
+				graph.SetRate(medianRate * graph.DrawLogNormal(1))
+				for _, plan := range plans {
+					plan(graph)
+				}
+			}
+		},
+	}
+}
+
+// addRareBursts lets each server fail many requests for a few seconds, about once in four hours.
+func addRareBursts(s *Scenario) {
+	for _, server := range s.ListServers() {
+		at := 4 * sim.Hour * s.ExpFloat64()
+		s.Inject(server, sim.Intervals{{Start: at, End: at + s.DrawUniform(2, 6)}}.GetIndicator, s.DrawFailures(0.3), nil)
 	}
 }

@@ -45,6 +45,8 @@ type Content struct {
 	Changes []changes.Change
 	// Episodes has the ongoing ones by rank, and then the ended ones, the latest first.
 	Episodes []*Episode
+	// Bursts are the recent young episodes that have not lasted.
+	Bursts []Burst
 	// Signs has the definite symptoms of each service, also those below the threshold of the fleet.
 	Signs map[string][]Sign
 

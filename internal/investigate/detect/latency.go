@@ -132,8 +132,12 @@ func (d *detector) examineSlowShare(spans *stratum) {
 	symptom.IsProvisional = shift.Effect == 1 &&
 		(slowShare < outageShare/2 || riseMillis/slowShare < float64(degradedRatio*shift.Baseline)+degradedMillis)
 	symptom.CanBeNewMix = d.canBeNewMix(spans, &shift)
-	if slowShare < 2*outageShare { // A pause of one process delays as many spans.
-		shift.CanBeBurst, shift.YoungEvidence = false, 0
+	shift.CanBeBurst = shift.CanBeBurst && slowShare >= 2*outageShare // A pause of one process delays fewer spans.
+	if symptom.Shift = shift; slowShare < outageShare {
+		shift.YoungEvidence = 0
+	} else if symptom.canBeYoung() && isGrossDelay(shift.Baseline, shift.Baseline+riseMillis/slowShare) {
+		symptom.countAsYoung(shift.YoungEvidence)
+		shift = symptom.Shift
 	}
 	// The typical duration of the same spans can have a weaker symptom.
 	last := len(d.findings.Symptoms) - 1
@@ -203,6 +207,6 @@ func (d *detector) weighDrift(spans *stratum, shift *changepoint.Shift) {
 	inverseOdds := (1/usual - 1) * portable.Exp(oddsPerDeviation*(typical.Baseline-typical.Current)/math.Sqrt(variance))
 	remainder.Discount(1 / (1 + float64(inverseOdds)))
 	shift.Evidence = min(shift.Evidence, max(remainder.Evidence, typical.Evidence))
-	shift.YoungEvidence = max(min(shift.YoungEvidence, max(remainder.YoungEvidence, typical.Evidence)), 0)
+	shift.YoungEvidence = remainder.YoungEvidence
 	shift.Effect = min(shift.Effect, max(remainder.Effect, typical.Effect))
 }

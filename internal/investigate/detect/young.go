@@ -23,12 +23,16 @@ func (s *Symptom) isGrossAndYoung() bool {
 	case !s.canBeYoung():
 		return false
 	case s.Kind == Latency:
-		return s.Host+s.Version == "" && s.Current >= float64(degradedRatio*s.Baseline)+degradedMillis
+		return s.Host+s.Version == "" && isGrossDelay(s.Baseline, s.Current)
 	case s.Kind == Rejections:
 		return s.Current-s.Baseline >= youngRejectionShare
 	default:
 		return s.Current-s.Baseline >= youngFailureShare
 	}
+}
+
+func isGrossDelay(baselineMillis, currentMillis float64) bool {
+	return currentMillis >= float64(degradedRatio*baselineMillis)+degradedMillis
 }
 
 // canJoinOnset reports whether s counts if enough other services begin to fail with it. Busy machines slow down many
@@ -91,12 +95,45 @@ func HasRecentRise(timeline *changepoint.Timeline, rollups *summary.Summary) boo
 }
 
 func isWorse(before, after *summary.SpanCell) bool {
-	const minAddedCount = 3
+	const minAddedCount, firstGrossOctave = 3, 2 // From 32 ms.
 	scale := float64(after.Count) / float64(before.Count)
 	hasRisen := func(getSum spanSum, ratio, floor float64) bool {
 		return float64(getSum(after)) >= float64(ratio*scale*float64(getSum(before)))+floor
 	}
-	return hasRisen(getFailureCount, shareRatio, minAddedCount) || hasRisen(getRejectionCount, shareRatio, minAddedCount) ||
-		after.Count >= minAddedCount &&
-			hasRisen(getDurationMicros, latencyRatio, float64(1000*degradedMillis/2*float64(after.Count)))
+	for octave := firstGrossOctave; octave < summary.SlowOctaveCount; octave++ {
+		getSlowCount := func(cell *summary.SpanCell) (total int64) {
+			for _, count := range cell.SlowCounts[octave:] {
+				total += count
+			}
+			return total
+		}
+		if hasRisen(getSlowCount, shareRatio, minAddedCount+float64(youngFailureShare*float64(after.Count))) {
+			return true
+		}
+	}
+	return hasRisen(getFailureCount, shareRatio, minAddedCount) || hasRisen(getRejectionCount, shareRatio, minAddedCount)
+}
+
+// YoungBreadth is the least numbers of services with young symptoms from which those count. The zero value has no limit.
+type YoungBreadth struct{ Failing, Slow int }
+
+// LimitSymptoms restores the limit for a burst on the young symptoms of services, if too few have them.
+func (b YoungBreadth) LimitSymptoms(services []*Findings) {
+	for isSlowdown, minCount := range map[bool]int{false: b.Failing, true: b.Slow} {
+		var symptoms []*Symptom
+		isYoung := map[string]bool{}
+		for _, service := range services {
+			for index := range service.Symptoms {
+				if s := &service.Symptoms[index]; s.Kind == Latency == isSlowdown && (s.IsYoung || s.canJoinOnset()) {
+					symptoms, isYoung[service.Service] = append(symptoms, s), true
+				}
+			}
+		}
+		for index := 0; index < len(symptoms) && len(isYoung) < minCount; index++ {
+			if s := symptoms[index]; s.IsYoung {
+				s.IsYoung, s.Evidence, s.MaxEvidence = false, min(s.Evidence, s.BurstEvidence), s.BurstEvidence
+			}
+			symptoms[index].YoungEvidence = 0
+		}
+	}
 }
