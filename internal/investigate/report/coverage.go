@@ -185,7 +185,7 @@ func (a *Analysis) describeHealthyScope(scope *scopeCoverage) string {
 	}
 	summary += "."
 	if scope.coveredThrough < a.Current.End {
-		summary += " The newer data that has arrived shows no degradation either."
+		summary += " The records that have arrived for the time until " + FormatClock(a.Current.End) + " show none either."
 	}
 	if scope.waitingCount > 0 {
 		summary += " The others are inconclusive: " + scope.describeWaiting() + "."
