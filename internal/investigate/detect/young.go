@@ -80,13 +80,15 @@ func weighBreadth(services []*Findings) {
 }
 
 // HasRecentRise reports whether the last few current cells of the requests or the calls of rollups are so much worse
-// than the baseline that the operations can have a young symptom. It needs only summary.Spans.
+// than the baseline that the operations can have a young symptom. One that the last cell of the baseline has is not
+// young. It needs only summary.Spans.
 func HasRecentRise(timeline *changepoint.Timeline, rollups *summary.Summary) bool {
 	for _, cells := range [...][]summary.SpanCell{rollups.Requests, rollups.Calls} {
-		before := summary.SumSpanCells(cells[:timeline.CurrentStart])
+		before, last := summary.SumSpanCells(cells[:timeline.CurrentStart]), &cells[timeline.CurrentStart-1]
 		var after summary.SpanCell
 		for cell := len(cells) - 1; cell >= timeline.CurrentStart && before.Count > 0; cell-- {
-			if after.Add(&cells[cell]); after.Count > 0 && isWorse(&before, &after) {
+			if after.Add(&cells[cell]); after.Count > 0 && isWorse(&before, &after) &&
+				(last.Count == 0 || isWorse(last, &after)) {
 				return true
 			}
 		}
