@@ -68,8 +68,8 @@ func TestAScopeOfManyServicesIsSearchedForAFaultThatItsRecordLacks(t *testing.T)
 		tickAge, historyAge time.Duration
 		hasOwnWindow        bool
 	}{
-		"the root, since the record":          {service: "storefront", tickAge: 0, hasOwnWindow: true},
-		"a distant service, since the record": {service: "redis", tickAge: 0, hasOwnWindow: true},
+		"the root, since the record":          {service: "storefront", tickAge: -15 * time.Second, hasOwnWindow: true},
+		"a distant service, since the record": {service: "redis", tickAge: -15 * time.Second, hasOwnWindow: true},
 		"older than the timeline of a tick":   {service: "storefront", tickAge: 4 * time.Minute, historyAge: 4 * days},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -89,7 +89,7 @@ func TestAScopeOfManyServicesIsSearchedForAFaultThatItsRecordLacks(t *testing.T)
 			f.runTick(testCase.tickAge)
 			request := Request{Service: "storefront"}
 			if testCase.hasOwnWindow {
-				request.Current = f.getWindow(-90*time.Second, 60*time.Second)
+				request.Current = f.getWindow(-120*time.Second, 60*time.Second)
 			}
 			p, reason, err := reader{f.engine, f.getSnapshot()}.planProjection(t.Context(), request)
 			if p == nil || len(p.episodes) > 0 {
