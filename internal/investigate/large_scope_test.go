@@ -85,21 +85,3 @@ func TestErrorLogsThatRecurAreNoCauseAmongManyServices(t *testing.T) {
 		checkCauses(t, data.analyze(t, Request{}), expected)
 	}
 }
-
-func TestASmallSlowdownIsDriftAmongManyServicesUnlessItIsAbrupt(t *testing.T) {
-	t.Parallel()
-	for rampSeconds, expected := range map[float64]string{1: "payments service map[]", 120: ""} {
-		data := newTelemetry()
-		data.addHealthyServices(300, -60)
-		for seconds := range data.generateTimes(-3000, 0, 3) {
-			hop := data.drawHop("payments", 1, 0)
-			hop.ownMillis = 200 + 250*min(max((seconds+240)/rampSeconds, 0), 1)
-			data.addRequest(seconds, hop)
-		}
-		result := data.analyze(t, Request{})
-		if checkCauses(t, result, expected); !strings.Contains(fmt.Sprint(result.Summary, result.Gaps), "payments is slow") {
-			t.Errorf("ramp_seconds=%g: gaps=%q, expected the slowdown", rampSeconds, result.Gaps)
-		}
-		checkCauses(t, data.analyze(t, Request{Service: "payments"}), "payments service map[]")
-	}
-}

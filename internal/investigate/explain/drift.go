@@ -7,7 +7,6 @@ import (
 	"github.com/epochstore/epochstore/internal/investigate/localize"
 	"github.com/epochstore/epochstore/internal/investigate/portable"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/rollup/summary"
 )
 
 // Latencies, rates and unlimited resources drift in healthy services, and a short history understates how far. The
@@ -23,7 +22,7 @@ func computeDriftThreshold(scope *localize.Scope) float64 {
 // canAllBeDrift reports whether scope is large, and none of incidents has more evidence than its clearest drift.
 func canAllBeDrift(scope *localize.Scope, incidents []*Incident) bool {
 	return len(scope.Services) > calibratedScopeSize && !slices.ContainsFunc(incidents, func(i *Incident) bool {
-		return !i.IsProvisional() && i.measureEvidenceOverDrift(scope) >= computeDriftThreshold(scope)
+		return !i.IsProvisional() && i.findMaxEvidence() >= computeDriftThreshold(scope)
 	})
 }
 
@@ -36,27 +35,14 @@ func (i *Incident) weighDrift(scope *localize.Scope) float64 {
 	if !canDrift(first.Symptom) || isCorroborated {
 		return 1
 	}
-	return computeProbabilities((i.measureEvidenceOverDrift(scope)-computeDriftThreshold(scope))/tailScale, 0)[0]
+	return computeProbabilities((i.findMaxEvidence()-computeDriftThreshold(scope))/tailScale, 0)[0]
 }
 
-// measureEvidenceOverDrift returns the greatest evidence of the symptoms of i, less the discount for their size.
-func (i *Incident) measureEvidenceOverDrift(scope *localize.Scope) (evidence float64) {
+func (i *Incident) findMaxEvidence() (evidence float64) {
 	for _, link := range i.Links {
 		evidence = max(evidence, link.Evidence)
 	}
-	return evidence - min(computeSizeDiscount(scope, i.Links[0].Symptom), computeSizeDiscount(scope, i.GetSymptom()))
-}
-
-// computeSizeDiscount returns the log odds by which a slowdown as small as symptom is more often a drift than a
-// fourfold one. Latencies drift by normal factors, and those of faults are log-uniform. No drift has its
-// onset in a single bucket. See journal/young-episodes.md.
-func computeSizeDiscount(scope *localize.Scope, symptom *detect.Symptom) float64 {
-	const referenceRatio, oddsPerLogRatio = 4, 10
-	if symptom.Kind != detect.Latency || symptom.Current <= symptom.Baseline || symptom.Baseline <= 0 ||
-		symptom.HasOnset && int64(scope.Timeline.GetDuration(symptom.OnsetCells)) <= summary.BucketNanos {
-		return 0
-	}
-	return max(oddsPerLogRatio*portable.Log(referenceRatio*symptom.Baseline/symptom.Current), 0)
+	return evidence
 }
 
 // canDrift reports whether healthy services have changes of the kind and the size of symptom.
@@ -75,5 +61,5 @@ func IsUsualDrift(scope *localize.Scope, symptom *detect.Symptom) bool {
 		maxEvidence = detect.ComputeMinEvidence(len(scope.Services))
 	}
 	return len(scope.Services) > calibratedScopeSize && canDrift(symptom) && !symptom.IsSilence() &&
-		symptom.Evidence-computeSizeDiscount(scope, symptom) < maxEvidence
+		symptom.Evidence < maxEvidence
 }
