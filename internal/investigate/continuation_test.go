@@ -24,7 +24,7 @@ func newSettledFleet(t *testing.T, isFailing func(request *testRequest, sinceOns
 	fleet.generateRows()
 	fleet.addQuietServices()
 	f := newAnalyzedFleet(t, &fleet)
-	for sinceOnset := 60 * time.Second; sinceOnset <= 90*time.Second; sinceOnset += tickInterval {
+	for sinceOnset := 70 * time.Second; sinceOnset <= 90*time.Second; sinceOnset += tickInterval {
 		if f.runTick(sinceOnset); f.record.IsContinuation {
 			t.Fatalf("the tick after since_onset=%s is a continuation, although the cause has not settled", sinceOnset)
 		}

@@ -124,7 +124,7 @@ func (r reader) trackEpisodes(ctx context.Context, found *search, previous *anal
 	}
 	content := found.buildContent()
 	// A lower threshold would prolong each burst.
-	missing := slices.DeleteFunc(content.ListMissingEpisodes(previous), (*analysis.Episode).IsYoung)
+	missing := slices.DeleteFunc(content.ListMissingEpisodes(previous), (*analysis.Episode).CanBeBurst)
 	retests, err := r.retestEpisodes(ctx, previous, missing, content.Current.End)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ func (c *Content) TrackBursts(previous *Record) {
 	}
 	bursts := slices.Clone(previous.Bursts)
 	for _, episode := range previous.ListOngoingEpisodes() {
-		if fault := episode.Diagnosis.GetSymptom(); episode.IsYoung() {
+		if fault := episode.Diagnosis.GetSymptom(); episode.CanBeBurst() {
 			bursts = append(bursts, Burst{episode.Times, fault.Service, fault.Kind == detect.Latency, episode.countMembers()})
 		}
 	}
@@ -39,8 +39,8 @@ func (c *Content) TrackBursts(previous *Record) {
 	})
 }
 
-// IsYoung reports whether e would be no episode without its young symptoms.
-func (e *Episode) IsYoung() (hasYoungSymptom bool) {
+// CanBeBurst reports whether e would be no episode without its young symptoms.
+func (e *Episode) CanBeBurst() (hasYoungSymptom bool) {
 	for _, link := range e.Diagnosis.Links {
 		if !link.IsYoung && link.Evidence >= detect.ClearEvidence {
 			return false

@@ -125,7 +125,7 @@ func (c *Content) TrackEpisodes(previous *Record, retests []*Content, retainedFr
 // canKeep reports whether episode, an ongoing one of the previous tick, goes on although the search of c lacks it.
 func (c *Content) canKeep(episode *Episode) bool {
 	return episode.FoundCount >= minEstablishedCount && episode.MissedCount < maxMissedCount &&
-		episode.Times.End >= c.Current.Start && !episode.isYoung()
+		episode.Times.End >= c.Current.Start && !episode.isYoung() && !episode.CanBeBurst()
 }
 
 // removeDilutedContinuation removes the only episode of c that continues earlier, if that hasLostSegmentOf it.
