@@ -2,6 +2,7 @@ package detect
 
 import (
 	"math"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/investigate/changepoint"
 	"github.com/epochstore/epochstore/internal/investigate/portable"
@@ -132,8 +133,11 @@ func (d *detector) examineSlowShare(spans *stratum) {
 	symptom.IsProvisional = shift.Effect == 1 &&
 		(slowShare < outageShare/2 || riseMillis/slowShare < float64(degradedRatio*shift.Baseline)+degradedMillis)
 	symptom.CanBeNewMix = d.canBeNewMix(spans, &shift)
-	shift.CanBeBurst = shift.CanBeBurst && slowShare >= 2*outageShare // A pause of one process delays fewer spans.
-	if symptom.Shift = shift; slowShare < outageShare {
+	const minBroadShare = 2 * outageShare // A pause of one process delays fewer spans.
+	shift.CanBeBurst = shift.CanBeBurst && slowShare >= minBroadShare
+	// The onset can be late in the first cell, which then halves the share of a brief shift.
+	isDiluted := d.Timeline.GetDuration(shift.Cells) <= 2*time.Duration(summary.BucketNanos)
+	if symptom.Shift = shift; slowShare < minBroadShare/2 || slowShare < minBroadShare && !isDiluted {
 		shift.YoungEvidence = 0
 	} else if symptom.canBeYoung() && isGrossDelay(shift.Baseline, shift.Baseline+riseMillis/slowShare) {
 		symptom.countAsYoung(shift.YoungEvidence)
