@@ -92,5 +92,5 @@ In `first` and `cold`, the projection itself took 1.2 to 1.8 s, for the raw scan
 
 - A fleet-wide request with its own windows still asks every owner for totals, and the first request for a baseline slice scans rows.
 - [Another entry](continued-ticks.md) has what a tick takes since it continues settled episodes.
-- There are no wide or tentative episodes. `Signs`, and the ended episodes of 26 hours, are the record's inputs for them.
+- [Wide episodes](wide-outages.md) have their own entry.
 - The known bug `investigation_drift_in_large_fleet` is not fixed. Its test now runs a search, because the end of a tick's window hid it.
