@@ -30,6 +30,8 @@ type BackupMetadata struct {
 
 	ErasedTimes    ErasedTimes `cbor:",omitempty"`
 	HasErasedTimes bool        `cbor:",omitempty"` // False before model.Version060.
+
+	RuleRemovalTimes RuleRemovalTimes `cbor:",omitempty"`
 }
 
 // Sharding is the shard count with which batches were routed until about EndTime, in Unix nanoseconds. That is zero
@@ -46,6 +48,7 @@ func (s *scalars) getBackupMetadata() BackupMetadata {
 		ExpiredThrough: s.ExpiredThrough, ExpiredTimes: s.listExpiredTimes(), UpgradeTime: s.UpgradeTime, Version040Time: s.Version040Time,
 		HasUnindexedRows: s.hasUnindexedRows(), Losses: s.Losses, UnleasedSpreadTime: s.UnleasedSpreadTime, RuleFiles: s.RuleFiles,
 		Erasures: s.listInterruptedErasures(), Redactions: s.Redactions, LostIndexes: s.LostIndexes, RevokedTokens: s.RevokedTokens,
+		RuleRemovalTimes: s.RuleRemovalTimes,
 	}
 	if s.ClusterVersion >= model.Version060 {
 		metadata.ErasedTimes, metadata.HasErasedTimes = s.listErasedTimes(), true
@@ -62,6 +65,7 @@ func (c *contents) getImportTime() int64 {
 
 func (c *contents) importMetadata(metadata *BackupMetadata) {
 	c.importRuleFiles(metadata.RuleFiles)
+	c.RuleRemovalTimes = c.RuleRemovalTimes.union(metadata.RuleRemovalTimes)
 	c.importRedactions(metadata.Redactions)
 	c.importRevokedTokens(metadata.RevokedTokens)
 	c.Erasures = slices.Concat(metadata.Erasures, c.Erasures)

@@ -50,7 +50,9 @@ type Erasure struct {
 	HasMatchRules, LacksLabelScan bool `cbor:",omitempty"`
 	// IncompletePredecessor is the ID of findIncompletePredecessor at the completion, or zero.
 	IncompletePredecessor uint64 `cbor:",omitempty"`
-	RevokesSnapshots      bool   `cbor:",omitempty"`
+	// RuleRemovalTime is RuleRemovalTimes.findLastTime at the completion.
+	RuleRemovalTime  int64 `cbor:",omitempty"`
+	RevokesSnapshots bool  `cbor:",omitempty"`
 	// IsCanceled is true if a cancel has ended its scan after it has masked rows. The later phases still run, because no
 	// other erasure can find the quotes of those values. It is false before model.Version070.
 	IsCanceled   bool `cbor:",omitempty"`
@@ -359,6 +361,7 @@ func (c *contents) setErasurePhase(erasure *Erasure, phase ErasurePhase) {
 	}
 	if phase == ErasureComplete {
 		erasure.IncompletePredecessor = c.findIncompletePredecessor(erasure)
+		erasure.RuleRemovalTime = c.RuleRemovalTimes.findLastTime(&erasure.Selector)
 	}
 	if phase >= ErasureComplete {
 		if !erasure.hasUnmaskedCopies() {

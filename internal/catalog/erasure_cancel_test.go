@@ -113,7 +113,7 @@ func TestRepeatNamesTheErasureThatHasLeftCopies(t *testing.T) {
 		expectedID       uint64
 	}{
 		"same rules":           {true, 1, 0, testErasureID},
-		"other rules":          {true, 2, 0, 0},
+		"other rules":          {true, 2, 0, testErasureID},
 		"later rows":           {true, 1, 20, 0},
 		"complete predecessor": {false, 1, 0, 0},
 	} {

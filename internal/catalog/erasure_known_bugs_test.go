@@ -8,7 +8,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/knownbugtest"
 	"github.com/epochstore/epochstore/internal/model"
-	"github.com/epochstore/epochstore/internal/redact"
 )
 
 func TestErasureWaitsForNoSnapshotOfAnotherTenant(t *testing.T) {
@@ -37,24 +36,6 @@ func TestErasureWaitsForNoSnapshotOfAnotherTenant(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "other_tenant_delays_erasure", violation)
 }
 
-func TestRepeatWithOtherRulesNamesTheErasureThatHasLeftCopies(t *testing.T) {
-	rows := Selector{Tenant: testTenant, Times: model.AllTime}
-	first := Erasure{
-		ID: 1, Phase: ErasureComplete, RuleDigest: 1, ChangedRows: rows, ErasureCounts: ErasureCounts{MaskedRows: 1},
-		LabelMatches: redact.LabelMatches{Derived: []string{"user"}},
-	}
-	var state contents
-	state.Erasures = []Erasure{first}
-	if state.findIncompletePredecessor(&Erasure{ID: 2, RuleDigest: 1, Selector: rows}) != first.ID {
-		t.Fatal("a repeat with the same rules has no predecessor")
-	}
-	var violation error
-	if state.findIncompletePredecessor(&Erasure{ID: 2, RuleDigest: 2, Selector: rows}) == 0 {
-		violation = errors.New("a repeat that selects the same values with other rules is complete")
-	}
-	knownbugtest.ExpectFailure(t, "repeat_with_other_rules_is_complete", violation)
-}
-
 func TestRepeatNamesAnIncompleteErasureFromBeforeFinalization(t *testing.T) {
 	rows := Selector{Tenant: testTenant, Times: model.AllTime}
 	var state contents
@@ -64,4 +45,31 @@ func TestRepeatNamesAnIncompleteErasureFromBeforeFinalization(t *testing.T) {
 		violation = errors.New("the repeat is complete, because the first has no digest of its rules")
 	}
 	knownbugtest.ExpectFailure(t, "repeat_after_finalization_is_complete", violation)
+}
+
+func TestRepeatNamesAnErasureWithACollectedValueInARuleFile(t *testing.T) {
+	f, rows := newFixture(t), Selector{Tenant: testTenant, Times: model.AllTime}
+	repeat := Erasure{ID: 2, RuleDigest: 1, Selector: rows, AttributeHashes: []uint64{1}}
+	first := repeat
+	first.ID, first.ChangedRows, first.ErasureCounts = 1, rows, ErasureCounts{MaskedRows: 1, HasRuleFileMatches: true}
+	f.completeErasure(first)
+	var violation error
+	if f.completeErasure(repeat).IncompletePredecessor == 0 {
+		violation = errors.New("the repeat is complete, although the rule file is unchanged")
+	}
+	knownbugtest.ExpectFailure(t, "repeat_misses_value_in_rule_file", violation)
+}
+
+func TestErasureReportsACopyingRuleThatWasDeletedBeforeFinalization(t *testing.T) {
+	f := newFixture(t)
+	// Before model.Version070, neither command has CopyingSignals or ReplacedCopyingSignals.
+	for _, content := range []string{"label_replace", ""} {
+		f.mustApply(Command{SetRuleFile: &RuleFile{Tenant: testTenant, Name: "rules", Content: []byte(content)}})
+	}
+	var violation error
+	rows := Selector{Tenant: testTenant, Times: model.AllTime}
+	if f.completeErasure(Erasure{ID: 1, Selector: rows}).RuleRemovalTime == 0 {
+		violation = errors.New("the catalog has no time of the removal")
+	}
+	knownbugtest.ExpectFailure(t, "rule_deleted_before_finalization_keeps_copy", violation)
 }

@@ -13,6 +13,8 @@ type LaterRules struct {
 	HasRuleFiles  bool                  `cbor:",omitempty"`
 	RuleFiles     []RuleFile            `cbor:",omitempty"` // With HasRuleFiles, all.
 	RevokedTokens []RevokedToken        `cbor:",omitempty"`
+
+	RuleRemovalTimes RuleRemovalTimes `cbor:",omitempty"`
 }
 
 // FindLaterRules returns what is later than s in the metadata of a backup of the same cluster. It returns nil before
@@ -22,6 +24,9 @@ func (s *State) FindLaterRules(metadata *BackupMetadata) *LaterRules {
 		return nil
 	}
 	rules := &LaterRules{Redactions: maps.Clone(metadata.Redactions), RevokedTokens: metadata.RevokedTokens}
+	if s.GetClusterVersion() >= model.Version070 {
+		rules.RuleRemovalTimes = metadata.RuleRemovalTimes
+	}
 	maps.DeleteFunc(rules.Redactions, func(_ string, redaction *Redaction) bool {
 		return redaction.Revision <= s.GetIndex()
 	})
@@ -39,6 +44,7 @@ func (c *contents) applyLaterRules(rules *LaterRules) {
 	if c.importRevokedTokens(rules.RevokedTokens); rules.HasRuleFiles {
 		c.RuleFiles = rules.RuleFiles
 	}
+	c.RuleRemovalTimes = c.RuleRemovalTimes.union(rules.RuleRemovalTimes)
 	redactions := map[string]*Redaction{}
 	maps.Copy(redactions, c.Redactions)
 	for tenant, redaction := range rules.Redactions {

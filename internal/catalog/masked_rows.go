@@ -201,13 +201,32 @@ func (e *Erasure) hasUnmaskedCopies() bool {
 		(e.HasOmittedValues || e.HasUnattributedMatches || e.LacksLabelScan || len(e.LabelMatches.ListUnexplained()) > 0)
 }
 
-// findIncompletePredecessor returns the ID of an erasure with the rules of erasure that has masked some of its rows first,
-// and passes hasUnmaskedCopies. It returns zero without one.
+// canMissCopiesOf reports whether earlier can have left a copy of a value that e would select, whatever their rules.
+// The values of earlier are deleted, so they cannot be compared.
+func (e *Erasure) canMissCopiesOf(earlier *Erasure) bool {
+	isLimited := e.Selector.IsLimited()
+	isKept := func(name string) bool { return isLimited || !slices.Contains(e.AttributeHashes, redact.HashKey(name)) }
+	// Otherwise it masks every match in derived data, without a collected value.
+	needsCollectedValues := isLimited || len(e.AttributeHashes) > 0
+	hasKeptQuotes := earlier.HasOmittedValues || earlier.HasUnattributedMatches ||
+		earlier.HasLongerAddresses && earlier.Selector.IsLimited()
+	return earlier.MaskedRows > 0 && (earlier.LacksLabelScan || needsCollectedValues && hasKeptQuotes ||
+		slices.ContainsFunc(earlier.LabelMatches.ListUnexplained(), isKept))
+}
+
+// findIncompletePredecessor returns the ID of an erasure that has masked some rows of erasure first, and can have left
+// copies that erasure cannot find. It returns zero without one.
 func (c *contents) findIncompletePredecessor(erasure *Erasure) uint64 {
+	isEarlier := true // From model.Version070 on, a later erasure masks no row before erasure does.
 	for index := range c.Erasures {
 		other := &c.Erasures[index]
-		if other.ID != erasure.ID && other.RuleDigest != 0 && other.RuleDigest == erasure.RuleDigest && other.hasUnmaskedCopies() &&
-			other.Phase > ErasingRows && other.StartedAt <= erasure.RowsMaskedAt && erasure.Selector.sharesRowsWith(&other.ChangedRows) {
+		isEarlier = isEarlier && other.ID != erasure.ID
+		if other.ID == erasure.ID || other.Phase == ErasingRows || other.StartedAt > erasure.RowsMaskedAt ||
+			!erasure.Selector.sharesRowsWith(&other.ChangedRows) {
+			continue
+		}
+		if other.RuleDigest != 0 && other.RuleDigest == erasure.RuleDigest && other.hasUnmaskedCopies() ||
+			c.ClusterVersion >= model.Version070 && isEarlier && erasure.canMissCopiesOf(other) {
 			return other.ID
 		}
 	}

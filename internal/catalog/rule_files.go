@@ -29,6 +29,9 @@ type RuleFile struct {
 	// GroupCreationSeconds has, for each group of Content, the Unix time of the first version of the file with that
 	// group, or zero if that is unknown. It is empty before model.Version060.
 	GroupCreationSeconds []int64 `cbor:",omitempty"`
+	// CopyingSignals has the signals for which Content has a rule of rulefile.ListCopyingRules. ReplacedCopyingSignals,
+	// which only a command has, is that of the replaced file, because one from before model.Version070 has neither.
+	CopyingSignals, ReplacedCopyingSignals []model.Signal `cbor:",omitempty"`
 }
 
 func hasGroupCreationTimes(file RuleFile) bool { return len(file.GroupCreationSeconds) > 0 }
@@ -55,9 +58,13 @@ func (c *contents) setRuleFile(file *RuleFile) error {
 	}
 	if len(file.Content) > 0 {
 		files = slices.Insert(files, index, *file)
+		files[index].ReplacedCopyingSignals = nil
 		if err := checkRuleBytes(files, file.Tenant); err != nil {
 			return err
 		}
+	}
+	if exists {
+		c.recordRuleRemoval(&c.RuleFiles[index], file)
 	}
 	c.RuleFiles = files
 	return nil
@@ -87,6 +94,8 @@ func (c *contents) importRuleFiles(files []RuleFile) {
 	for _, file := range files {
 		if index, exists := c.findRuleFile(file); !exists {
 			c.RuleFiles = slices.Insert(c.RuleFiles, index, file)
+		} else {
+			c.recordRuleRemoval(&file, &c.RuleFiles[index])
 		}
 	}
 }

@@ -99,6 +99,8 @@ type scalars struct {
 
 	Analyses         map[string][]*Analysis `cbor:",omitempty"` // See ListAnalyses. An update replaces the map.
 	MinAnalysisEpoch model.EpochNumber      `cbor:",omitempty"` // See invalidateAnalyses.
+
+	RuleRemovalTimes RuleRemovalTimes `cbor:",omitempty"`
 }
 
 // NewState returns the state before the first command.

@@ -24,6 +24,11 @@ func (c *Command) getRequiredVersion() model.ClusterVersion {
 	if c.PublishAnalysis != nil || c.Unarchive != nil || c.Recover.discardsLog() || c.Flush.needsVersion070() {
 		return model.Version070
 	}
+	if c.SetRuleFile != nil && hasCopyingSignals(*c.SetRuleFile) || c.Import != nil && c.Import.Metadata != nil &&
+		(len(c.Import.Metadata.RuleRemovalTimes) > 0 ||
+			slices.ContainsFunc(c.Import.Metadata.RuleFiles, hasCopyingSignals)) {
+		return model.Version070
+	}
 	if e := c.Erasure; e != nil && (e.Progress != nil && len(e.Progress.LabelMatches.Rules) > 0 ||
 		e.Begin != nil && len(e.Begin.LabelMatches.Rules) > 0) {
 		return model.Version070

@@ -85,14 +85,3 @@ func TestMaskOfALabelConfirmsNoGuess(t *testing.T) {
 	}
 	knownbugtest.ExpectFailure(t, "mask_confirms_guess", violation)
 }
-
-func TestChangedCopyOfADeletedRuleIsReported(t *testing.T) {
-	masker := compileRules(t, redact.Rule{Attribute: "user"}).WithCollectedValues([]redact.AttributeValue{{Text: "asharao"}}).
-		WithScope(redact.Scope{ResultTimes: model.AllTime}).ForRuleRows()
-	points := decodeSeries(t, model.RuleSourcePrefix+"a", encodeSeries(map[string]string{"__name__": "r", "prefix": "asha"}))
-	var violation error
-	if masker.FindCopiedLabels(points, 0).Derived == nil {
-		violation = errors.New("the label prefix has the start of the value, and is not reported")
-	}
-	knownbugtest.ExpectFailure(t, "deleted_rule_keeps_changed_copy", violation)
-}

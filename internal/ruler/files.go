@@ -150,12 +150,33 @@ func (s *Service) PutFile(ctx context.Context, tenant, name, language string, co
 			total.GroupCount, total.RuleCount, maxTenantGroupCount, maxTenantRuleCount)
 	}
 	parsed.GroupCreationSeconds = set.listCreationSeconds(parsed)
+	parsed.CopyingSignals = s.listCopyingSignals(parsed)
+	parsed.ReplacedCopyingSignals = s.listCopyingSignals(set.findFile(name))
 	return parsed.describe(), s.options.Control.SetRuleFile(ctx, parsed.RuleFile)
 }
 
 // DeleteFile deletes the rule file name of tenant.
 func (s *Service) DeleteFile(ctx context.Context, tenant, name string) error {
-	return s.options.Control.SetRuleFile(ctx, catalog.RuleFile{Tenant: tenant, Name: name})
+	set, err := s.readRuleSet(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	return s.options.Control.SetRuleFile(ctx, catalog.RuleFile{
+		Tenant: tenant, Name: name, ReplacedCopyingSignals: s.listCopyingSignals(set.findFile(name)),
+	})
+}
+
+// listCopyingSignals returns catalog.RuleFile.CopyingSignals for file, which can be nil.
+func (s *Service) listCopyingSignals(file *parsedFile) (signals []model.Signal) {
+	if file == nil || s.options.Control.State().GetClusterVersion() < model.Version070 {
+		return nil
+	}
+	for _, signal := range model.Signals {
+		if len(rulefile.ListCopyingRules(file.groups, signal)) > 0 {
+			signals = append(signals, signal)
+		}
+	}
+	return signals
 }
 
 // GetFile returns the content of the rule file name of tenant.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,7 +46,36 @@ func (c *testCluster) listSeries(name string) string {
 	return string(response.Body)
 }
 
-func TestErasureIsIncompleteUntilTheCopiesOfRulesAreErased(t *testing.T) {
+const ruleRemovalReason = "rule files that were replaced or deleted"
+
+// eraseAttribute returns an erasure without a limit once it has ended.
+func (c *testCluster) eraseAttribute(attribute string) client.Erasure {
+	erasure, err := c.StartErasure(c.t.Context(), client.ErasureRequest{
+		ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Attribute: attribute}},
+	})
+	requireSuccess(c.t, err)
+	return c.waitForErasure(erasure.ID, "its end", func(erasure client.Erasure) bool { return !erasure.IsRunning() })
+}
+
+func TestChangedCopyOfADeletedRuleIsReported(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := startCluster(t, startBucket(t))
+		c.sendGauge(map[string]any{"user": "asharao"})
+		_, err := c.PutRuleFile(t.Context(), "rules", "", []byte(`groups: [{name: g, interval: 5s, rules: [
+		{record: by_prefix, expr: 'sum by (prefix) (label_replace(depth, "prefix", "$1", "user", "(....).*"))'}]}]`))
+		requireSuccess(t, err)
+		waittest.WaitUntil(t, waitTimeout, "the rule has recorded its series", func() bool {
+			return strings.Contains(c.listSeries("by_prefix"), `"asha"`)
+		})
+		requireSuccess(t, c.DeleteRuleFile(t.Context(), "rules"))
+		if erasure := c.eraseAttribute("user"); erasure.State != client.ErasureIncomplete ||
+			!strings.Contains(erasure.Remaining[0], ruleRemovalReason) {
+			t.Errorf("erasure=%+v, expected an incomplete one with reason=%q", erasure, ruleRemovalReason)
+		}
+	})
+}
+
+func TestErasureNamesTheCopiesOfRulesUntilTheyAreErased(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		c := startCluster(t, startBucket(t))
 		c.sendGauge(map[string]any{"user.email": address, "namespace": "shop"})
@@ -59,23 +89,20 @@ func TestErasureIsIncompleteUntilTheCopiesOfRulesAreErased(t *testing.T) {
 		waittest.WaitUntil(t, waitTimeout, "the rule has recorded its series", func() bool {
 			return strings.Contains(c.listSeries("by_customer"), address)
 		})
-		expectErasure := func(attribute, expectedReason string) {
-			erasure, err := c.StartErasure(t.Context(), client.ErasureRequest{
-				ErasureFilter: client.ErasureFilter{Tenant: "default"}, Rules: []client.ErasureRule{{Attribute: attribute}},
-			})
-			requireSuccess(t, err)
-			erasure = c.waitForErasure(erasure.ID, "its end", func(erasure client.Erasure) bool { return !erasure.IsRunning() })
-			if (erasure.State == client.ErasureComplete) != (expectedReason == "") ||
-				!strings.Contains(strings.Join(erasure.Remaining, "\n"), expectedReason) {
-				t.Errorf("attribute=%s has erasure=%+v, expected reason=%q", attribute, erasure, expectedReason)
+		expectReasons := func(attribute string, expectedReasons ...string) {
+			erasure := c.eraseAttribute(attribute)
+			if erasure.State != client.ErasureIncomplete ||
+				!slices.EqualFunc(erasure.Remaining, expectedReasons, strings.Contains) {
+				t.Errorf("attribute=%s has erasure=%+v, expected reasons=%q", attribute, erasure, expectedReasons)
 			}
 		}
-		expectErasure("absent", "rules=[by_customer]")
+		expectReasons("absent", "rules=[by_customer]")
 		putRules(plainRule)
-		expectErasure("user.email", "labels=[customer]")
-		expectErasure("user.email", "with the same rules")
-		expectErasure("customer", "")
-		expectErasure("user.email", "")
+		expectReasons("user.email", "labels=[customer]", ruleRemovalReason)
+		expectReasons("user.email", ruleRemovalReason, "has masked some of these rows")
+		expectReasons("other", ruleRemovalReason, "has masked some of these rows")
+		expectReasons("customer", ruleRemovalReason)
+		expectReasons("user.email", ruleRemovalReason)
 		if series := c.listSeries("by_namespace"); strings.Contains(series, "REDACTED") || !strings.Contains(series, `"shop"`) {
 			t.Errorf("series=%s, expected no mask", series)
 		}

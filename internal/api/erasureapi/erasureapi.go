@@ -208,6 +208,11 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 		result.Remaining = append(result.Remaining, fmt.Sprintf("rules=%v can copy a value, or a part of it, into the "+
 			"labels or annotations of their results; check those, and erase each copy by attribute or by value", names))
 	}
+	if entry.RuleRemovalTime != 0 {
+		result.Remaining = append(result.Remaining, fmt.Sprintf("rule files that were replaced or deleted, the last at "+
+			"time=%s, had rules that can copy a value, or a part of it; check the series and alerts that rules have "+
+			"produced until then, and erase each copy by attribute or by value", model.Time(entry.RuleRemovalTime)))
+	}
 	if entry.HasOmittedValues {
 		result.Remaining = append(result.Remaining,
 			fmt.Sprintf("the values that rules select by their context exceed value_count=%d, total_bytes=%d or "+
@@ -233,8 +238,9 @@ func (h handlers) describeErasure(entry *catalog.Erasure) client.Erasure {
 				"ended early or exceeded a limit, so notes, alerts and audit records can quote their values without the key or context; erase those by value")
 	}
 	if entry.IncompletePredecessor != 0 {
-		result.Remaining = append(result.Remaining, fmt.Sprintf("erasure id=%016x has masked rows with the same rules, and can "+
-			"have left copies of their values, which no repeat can find; see its status", entry.IncompletePredecessor))
+		result.Remaining = append(result.Remaining, fmt.Sprintf("erasure id=%016x has masked some of these rows, "+
+			"and can have left copies of their values, which no later erasure can find; see its status",
+			entry.IncompletePredecessor))
 	}
 	if entry.Phase == catalog.ErasureComplete {
 		result.UnmatchedRules = listRuleIndexes(entry.UnmatchedRules)
