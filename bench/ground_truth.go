@@ -183,10 +183,12 @@ func (t groundTruth) omitsSparseCause(request plannedRequest, result client.Inve
 		func(cause loadgen.Cause) bool { return !slices.ContainsFunc(result.Causes, cause.MatchesReported) })
 }
 
-// statesDetectionLimit reports whether result says that a small fault can be missing from it.
+// statesDetectionLimit reports whether result gives the size of a fault that can be missing from it.
 func statesDetectionLimit(result client.Investigation) bool {
-	hasLimit := func(text string) bool { return strings.Contains(text, "smallest detectable") }
-	return result.Verdict == client.VerdictInconclusive || hasLimit(result.Summary) || slices.ContainsFunc(result.Gaps, hasLimit)
+	hasLimit := func(text string) bool {
+		return strings.Contains(text, "smallest detectable") && !strings.Contains(text, "detectable change is unknown")
+	}
+	return hasLimit(result.Summary) || slices.ContainsFunc(result.Gaps, hasLimit)
 }
 
 // checkAnswer requires every required cause, and no cause in a service without an expected one that the answer names

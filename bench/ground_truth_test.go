@@ -120,11 +120,16 @@ func TestASparseFaultIsOptionalOnlyInAnAnswerThatStatesItsDetectionLimit(t *test
 	host.Segment = &loadgen.Segment{RequestRate: 1, Share: 0.2, ErrorProbability: 0.25}
 	limited := found
 	limited.Gaps = []string{"The smallest detectable fault has about 7 bad requests."}
+	unknown, inconclusive := found, found
+	unknown.Summary, inconclusive.Verdict = "The smallest detectable change is unknown.", client.VerdictInconclusive
 	for _, testCase := range []struct {
 		age       time.Duration
 		result    client.Investigation
 		isCorrect bool
-	}{{3 * time.Minute, limited, true}, {3 * time.Minute, found, false}, {4 * time.Minute, limited, false}} {
+	}{
+		{3 * time.Minute, limited, true}, {3 * time.Minute, found, false}, {4 * time.Minute, limited, false},
+		{3 * time.Minute, unknown, false}, {3 * time.Minute, inconclusive, false},
+	} {
 		request, truth := plannedRequest{drawnAt: host.start.Add(testCase.age)}, newGroundTruth(load)
 		err := truth.checkAnswer(request, testCase.result, request.drawnAt)
 		if (err == nil) != testCase.isCorrect || err == nil && !truth.omitsSparseCause(request, testCase.result, request.drawnAt) {

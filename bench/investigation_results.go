@@ -66,11 +66,11 @@ func (r *mainJobResults) checkAnswers() error {
 
 func (r *mainJobResults) printTable() {
 	fmt.Println("\n| Case | p99, ms | To a correct answer | Scoped p99 | Fleet-wide p99 | p50 | CPU-s " +
-		"| Beyond ingest | Elections | Correct, % | Projections, % |")
-	fmt.Println("|---|---|---|---|---|---|---|---|---|---|---|")
+		"| Beyond ingest | Elections | Correct, % | Projections, % | Strictly correct, % | Its p99, ms |")
+	fmt.Println("|---|---|---|---|---|---|---|---|---|---|---|---|---|")
 	for _, name := range r.rowNames {
 		rounds := r.Rounds[name]
-		fmt.Printf("| %s | %s | %s | %s | %s | %s | %s | %s | %s | %s | %s |\n", name,
+		fmt.Printf("| %s | %s | %s | %s | %s | %s | %s | %s | %s | %s | %s | %s | %s |\n", name,
 			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.All.P99) }),
 			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.Correct.P99) }),
 			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.Scoped.P99) }),
@@ -84,7 +84,11 @@ func (r *mainJobResults) printTable() {
 			}),
 			formatRuns(rounds, "%.0f", func(r round) float64 {
 				return 100 * r.MethodCounts["projection"] / float64(max(1, r.All.Count))
-			}))
+			}),
+			formatRuns(rounds, "%.4g", func(r round) float64 {
+				return 100 * float64(r.CorrectCount-r.SparseMissCount) / float64(max(1, r.All.Count))
+			}),
+			formatRuns(rounds, "%.0f", func(r round) float64 { return float64(r.StrictlyCorrect.P99) }))
 	}
 	fmt.Println()
 	for _, first := range r.FirstAnswers {

@@ -28,6 +28,16 @@ func TestRefusalsAndWrongAnswersHaveInfiniteLatency(t *testing.T) {
 	}
 }
 
+func TestAnswerWithoutASparseFaultIsNotStrictlyCorrect(t *testing.T) {
+	summary := summarizeMeasurements([]measurement{
+		{latency: time.Millisecond}, {latency: time.Millisecond, omitsSparseCause: true},
+	}, clusterUsage{})
+	if summary.Correct.Max != 1 || !math.IsInf(float64(summary.StrictlyCorrect.Max), 1) {
+		t.Errorf("correct=%s and strictly_correct=%s, expected maxima of 1 and infinity", summary.Correct,
+			summary.StrictlyCorrect)
+	}
+}
+
 func TestStepsAreSummarizedByNode(t *testing.T) {
 	newMeasurement := func(latency time.Duration, headerValues ...string) measurement {
 		return measurement{latency: latency, timing: parseServerTiming(headerValues)}

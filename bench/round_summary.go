@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 )
@@ -31,6 +32,8 @@ type round struct {
 	FailedCount  int `json:"failed_count"`
 	// SparseMissCount is the correct answers that omit a fault with too few bad requests.
 	SparseMissCount int `json:"sparse_miss_count"`
+	// StrictlyCorrect is Correct with an infinite latency for those answers too.
+	StrictlyCorrect quantiles `json:"strictly_correct"`
 
 	Kinds        []kindSummary      `json:"kinds,omitempty"`
 	Steps        []stepSummary      `json:"steps,omitempty"`
@@ -81,20 +84,23 @@ func summarizeMeasurements(measurements []measurement, usage clusterUsage) round
 		outcomeCorrect: &r.CorrectCount, outcomeLagging: &r.LaggingCount, outcomeWrong: &r.WrongCount,
 		outcomeRefused: &r.RefusedCount, outcomeFailed: &r.FailedCount,
 	}
-	var sendDelays []milliseconds
+	var sendDelays, strictLatencies []milliseconds
 	byKind, byIsScoped := map[string][]measurement{}, map[bool][]measurement{}
 	for _, m := range measurements {
 		if *counters[m.outcome]++; m.err != nil && *counters[m.outcome] <= maxLoggedProblems {
 			log.Printf("  %.1500v", m.err)
 		}
+		strictLatency := m.getLatency(outcomeCorrect)
 		if m.omitsSparseCause {
-			r.SparseMissCount++
+			r.SparseMissCount, strictLatency = r.SparseMissCount+1, milliseconds(math.Inf(1))
 		}
+		strictLatencies = append(strictLatencies, strictLatency)
 		sendDelays = append(sendDelays, convertToMilliseconds(m.sendDelay))
 		byKind[m.request.kind] = append(byKind[m.request.kind], m)
 		byIsScoped[m.request.Service != ""] = append(byIsScoped[m.request.Service != ""], m)
 	}
 	r.All, r.Correct = computeLatencies(measurements, outcomeWrong), computeLatencies(measurements, outcomeCorrect)
+	r.StrictlyCorrect = computeQuantiles(strictLatencies)
 	r.Scoped, r.FleetWide = computeLatencies(byIsScoped[true], outcomeWrong),
 		computeLatencies(byIsScoped[false], outcomeWrong)
 	r.Responses, r.SendDelay = computeLatencies(measurements, outcomeFailed), computeQuantiles(sendDelays)
