@@ -37,6 +37,32 @@ A tester who wrote none of them listed their promises, and checked what clients 
 
 No test in `test/fault` changed.
 
+## Cached results, digests and the keys of IDs
+
+A second tester compared [them](promql-result-cache.md) with evaluations of samples, and [searches for IDs](short-ids.md) with scans of memtables. **No answer differed.**
+
+| Method | Size |
+|---|---|
+| Cached graphs over stored digests, with resets, staleness markers, late rows, two tenants, and equal requests of which one is cancelled | 14 seeds of 40 graphs |
+| Substrings and labels of IDs of 4 to 17 characters, in flushed and merged parts | 400 seeds |
+| Label values of ranges that divide a part, with attributes that shadow each other | 200 seeds |
+| Three processes: 0.6.0, this build before `finalize-upgrade`, 0.6.0 again, and this build, with merges by each. Then late rows, and pins that outlast a shorter retention. | 710 checks, in one run |
+
+The first three are tests, with fewer seeds. The last had too few parts to be sure of using the lookup index, whose extension was only read, and no nodes of both releases at once.
+
+## The ground truth for sparse faults
+
+[The change](small-segments.md#the-ground-truth) is lenient, but its threshold follows from the generator alone, and a false cause is still wrong. Two faults were fixed:
+
+- Any `inconclusive`, and "the smallest detectable change is unknown", counted as a stated limit.
+- Only a round's log line and JSON had the count from which the earlier figure follows. The table now has that share and its p99, as *strictly correct*.
+
+Quote both figures, because these remain:
+
+- Ten is an expectation, not a count of the generator's records, and no bound for every method: the product itself finds 9 of 26 faults below it.
+- The reason for ten is a fleet of 4,000 services, but it also excuses a request about one service, and a full release.
+- The limit's value is not compared with the fault. The stated seven or so bad requests are necessary, not sufficient: of the faults with 10 to 29, fleet-wide answers found 28 of 54.
+
 ## Not tried
 
 Overload on processes with CPU limits; retention during series merges; logs, metrics and late senders in the large fleet; a pin for its whole lease; records that are stale for minutes. Forwarded requests were only read:
