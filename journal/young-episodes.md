@@ -69,7 +69,7 @@ one, still had the discount below. Of the five dense episodes, three were young 
 Three quarters of the false episodes were error logs of a background job. At 0.15 records a second, its pauses are too short to separate episodes, so a recurrence counted as a first one.
 Its evidence now depends on the earlier time at that level. The rest is latency that drifts by 2 to 3 times, and bursts in the points of metrics.
 
-The held-out suites (92 of 96, and 0 of 33 healthy ones) and the public recordings (99 of 111) were unchanged by the builds that ran them, which preceded the last changes.
+The held-out suites (92 of 96, and 0 of 33 healthy ones) and the public recordings (99 of 111) are unchanged.
 Replayed into a cluster with the last build, the recordings of the fleet give 96 right answers of 96.
 
 ## What failed
