@@ -256,10 +256,16 @@ func (r reader) searchCauses(ctx context.Context, request Request, plan followUp
 		return s, err
 	}
 	steptimer.EndStep(ctx, "detect")
-	callPaths, err := (&traceStage{screen.scopeReader, screen.gaps}).traceSymptoms(ctx)
+	tracing := &traceStage{screen.scopeReader, screen.gaps}
+	callPaths, err := tracing.traceSymptoms(ctx)
 	if err != nil {
 		return s, err
 	}
+	callPaths, earlierParts, err := tracing.followMovedOrigins(ctx, callPaths)
+	if err != nil {
+		return s, err
+	}
+	endedSymptoms = append(endedSymptoms, earlierParts...)
 	explanation := &explanationStage{details, &contrastStage{screen.scopeReader}}
 	if s.incidents, err = explanation.locateIncidents(ctx, callPaths); err != nil {
 		return s, err

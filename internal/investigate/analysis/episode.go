@@ -56,7 +56,15 @@ func (e *Episode) HasMember(service string) bool {
 // continues reports whether e is the same fault as earlier, an episode of the previous tick.
 func (e *Episode) continues(earlier *Episode) bool {
 	return e.Times.Overlaps(earlier.Times) && (e.Diagnosis.Service == earlier.Diagnosis.Service ||
-		e.HasMember(earlier.Diagnosis.GetSymptom().Service))
+		e.HasMember(earlier.Diagnosis.GetSymptom().Service) && !e.succeeds(earlier))
+}
+
+// succeeds reports whether e has taken over a symptom of earlier after the recovery of its origin.
+func (e *Episode) succeeds(earlier *Episode) bool {
+	return slices.ContainsFunc(e.Diagnosis.Links, func(link localize.Link) bool {
+		return link.HasNewOrigin && link.Service == earlier.Diagnosis.GetSymptom().Service &&
+			e.Findings.Timeline.Cells[link.Cells.First].Start-earlier.Times.Start >= int64(localize.MinPhaseDuration)
+	})
 }
 
 func (c *Content) hasContinuation(earlier *Episode) bool {

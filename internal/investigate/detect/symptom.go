@@ -101,6 +101,8 @@ type Symptom struct {
 	HasSamplingChange bool `cbor:"43,keyasint,omitzero"`
 	// IsEscalation marks a further step of a series that already had a symptom, which is then its baseline.
 	IsEscalation bool `cbor:"44,keyasint,omitzero"`
+	// HasNewOrigin means that the series was already degraded before Cells, by a fault that has ended at their start.
+	HasNewOrigin bool `cbor:"110,keyasint,omitzero"`
 	// IsInternal means that the requests are root spans of the kind INTERNAL.
 	IsInternal bool `cbor:"45,keyasint,omitzero"`
 	// IsOfAllRecords means that a Named share is among all records of Service, not those with the filter's fields.
