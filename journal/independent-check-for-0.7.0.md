@@ -8,7 +8,7 @@ A tester who wrote none of them listed their promises, and checked what clients 
 |---|---|---|
 | Any two machines can be lost, also while a zone returns with snapshots | A zone is down for 25 to 105 s, a third of the time with the bucket. Two other machines are destroyed before, during or after its return. Exact counts, pins and resends; 45 seeds. | No loss or duplicate. If they are lost before the return, a group can wait (5 of 15 seeds) for `admin recover`, which loses nothing: they were both witnesses of a suspension. |
 | A pin keeps its rows through series merges and unarchiving | Late metrics for an archived day, pins between them, crashes, an erasure and a restore | **A pin gained rows** in 2 of 4 seeds. Fixed; none of 12 since. |
-| A continued tick misses no second fault or end | A generator that shares no code with `loadgen`: 296 services in three trees with a shared chain of five; eight scripts of faults | Right in five, apart from one `no_anomaly` 39 s after a rise of 35 ms. In two of the three where the fault moves, **the old cause stays** for minutes: `investigation_moved_fault`. |
+| A continued tick misses no second fault or end | A generator that shares no code with `loadgen`: 296 services in three trees with a shared chain of five; eight scripts of faults | Right in five, apart from one `no_anomaly` 39 s after a rise of 35 ms. In two of the three where the fault moves, **the old cause stayed** for minutes. Fixed since; these scripts were not run again. |
 | No `no_anomaly` for a regression that only the baseline shows | The same fleet, with a baseline of four days ago | Right in a leaf. **`no_anomaly` in an entry service.** Fixed. |
 | Stale records, named symptoms and victims | The same fleet, with power losses of one node and of all | No wrong cause, and no `no_anomaly` during a fault |
 | The same bytes on every node; evidence replays | About 360 requests, repeated up to 6 minutes later without caches | All equal |
@@ -23,7 +23,12 @@ A tester who wrote none of them listed their promises, and checked what clients 
   Without a sign, three times the latency had evidence of 8.0, under the fleet's threshold of 8.7, and no gap. Without an episode, signs now hide nothing, and a weak suspect is a gap or, if gross, is searched.
   That adds one read when such a suspect exists. Its cost at full size was not measured.
 - **The erasure.** Copying rules were listed only at the end, and deleting the rule is what an operator does first. They are now listed at the start too. An annotation such as `user{{ $labels.id }}` counts as one.
-- **The moved fault** is not from a redesign: a symptom is sampled at its onset. Moving the onset of a caller to the end of its callee's symptom would blame the caller behind a circuit breaker, and needs the accuracy suites. It was not tried.
+- **The moved fault** is not from a redesign: a symptom is sampled at its onset. A search now reads the rollups of up to 4 origins. If one has recovered and the symptom goes on,
+  it samples the time since, and divides the symptom only if that leads to another origin (`moved_origins.go`). The origin must keep over half of its requests: without that condition, the test of a circuit breaker blames the caller.
+  The ended symptoms could not be the trigger, because a dependency need not have a symptom of its own. A first version also sampled the cell of the recovery, and found the move 20 s later in 2 of 4 cases.
+  Five moves, each with failures and with latency, are right 50 s after the move. `families,triggers,timing,outages,heldout-faults` with `-seed 771001 -seeds 3` give the same summary before and after in all 297 cases,
+  so they show no harm and no gain. A continued tick sees no move between a service and its dependency, so the review does: 80 s after it in the test fleet.
+  Not done: a generated family of moves, the suites `wide` and `null`, and the cost of the added read at full size. A caller that takes over and fails before over half of its calls looks like a circuit breaker, and is still missed.
 
 ## Tests that had become weaker
 

@@ -97,9 +97,10 @@ func TestACircuitBreakerDoesNotMoveAFault(t *testing.T) {
 	fleet.callees = callees
 	fleet.applyJob = func(request *testRequest, sinceOnset time.Duration) {
 		callees["storefront"] = []string{"tax"}
-		if request.service == "rates-api" {
+		switch request.service {
+		case "rates-api":
 			request.isError = sinceOnset >= 0 && sinceOnset < moveAge
-		} else if request.service == "tax" {
+		case "tax":
 			requestCount++
 			request.isError = sinceOnset >= moveAge && requestCount%10 != 0
 			callees["tax"] = selectValue(request.isError, nil, []string{"rates-api"})
