@@ -27,8 +27,8 @@ A tester who wrote none of them listed their promises, and checked what clients 
   it samples the time since, and divides the symptom only if that leads to another origin (`moved_origins.go`). The origin must keep over half of its requests: without that condition, the test of a circuit breaker blames the caller.
   The ended symptoms could not be the trigger, because a dependency need not have a symptom of its own. A first version also sampled the cell of the recovery, and found the move 20 s later in 2 of 4 cases.
   Five moves, each with failures and with latency, are right 50 s after the move. `families,triggers,timing,outages,heldout-faults` with `-seed 771001 -seeds 3` give the same summary before and after in all 297 cases,
-  so they show no harm and no gain. A continued tick sees no move between a service and its dependency, so the review does: 80 s after it in the test fleet.
-  Not done: a generated family of moves, the suites `wide` and `null`, and the cost of the added read at full size. A caller that takes over and fails before over half of its calls looks like a circuit breaker, and is still missed.
+  so they show no harm and no gain. `null` has 2 false causes of 44 before and after. A continued tick sees no move between a service and its dependency, so the review does: 80 s after it in the test fleet.
+  Not done: a generated family of moves, the suite `wide`, and the cost of the added read at full size. A caller that takes over and fails before over half of its calls looks like a circuit breaker, and is still missed.
 
 ## Tests that had become weaker
 
