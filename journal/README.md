@@ -41,6 +41,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [The Helm chart](kubernetes.md)
 - [Sign-in, audit and certificates](identity-and-audit.md)
 - [Erasure of stored values](erasure.md)
+- [Erasures without tracing](erasures-without-tracing.md)
 
 ## Ingest and coverage
 
@@ -87,9 +88,8 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [Placing by load and capacity](weighted-placement.md) ([superseded](one-load-signal.md))
 - [One load signal](one-load-signal.md)
 - [A slow node forwards its investigations](forwarding-from-slow-nodes.md)
-- [Merging metrics by hour and by day](series-merges.md)
-- [Erasures without tracing](erasures-without-tracing.md)
 - [A zone outage at full size](zone-outage-at-full-size.md)
+- [Recovering from a zone outage and a restart at full size](recovering-at-full-size.md)
 
 ## Parts and tiers
 
@@ -127,6 +127,9 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [The web UI for on-call use](web-ui.md)
 - [Distinct series stay apart, and redundant Prometheus servers count once](distinct-and-redundant-series.md)
 - [Plans in steps of time](plans-in-steps.md)
+- [Merging metrics by hour and by day](series-merges.md)
+- [Short IDs, attribute values and LogQL's labels](short-ids.md)
+- [Reusing the work of PromQL](promql-result-cache.md)
 
 ## Investigations
 
@@ -164,6 +167,11 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [The round trips of an investigation, and the nodes that they wait for](investigation-round-trips.md)
 - [One analysis for all requests](standing-analysis.md)
 - [Where the record of the standing analysis lives](analysis-publication.md)
+- [Ticks that continue a search](continued-ticks.md)
+- [One round trip for a request](one-round-trip.md)
+- [One cause, and a few witnesses, for a wide outage](wide-outages.md)
+- [The first seconds of a fault, its onset and end, and quiet fleets](young-episodes.md)
+- [Small segments in large fleets](small-segments.md)
 - [The two commits of an investigation](request-commits.md)
 - [No investigation waits for the slowest node](slow-nodes-in-investigations.md)
 - [Only expensive searches are limited, and by the queues of the workers](search-turns.md)
@@ -199,6 +207,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [A benchmark that shows where an investigation's time goes, on a bad day too](investigation-benchmark.md)
 - [The full-size runs of 0.7.0](full-size-runs.md)
 - [Breaking header-only followers and projections](breaking-header-only-followers-and-projections.md)
+- [Independent check of the redesigns for 0.7.0](independent-check-for-0.7.0.md)
 
 ## Bugs
 

@@ -71,3 +71,16 @@ records were stored. Prometheus, the SDKs of other languages and 24 machines wer
 
 They gain about 3%, for every kind of sender, where the kernel's setting is `madvise`. Our runs had much free memory. A full node has 11 of its 16 GB resident, and there a page fault can wait for compaction, and the kernel
 can refill pages that the collector has returned. That needs a run at full size, which has not been made.
+
+## Other protocols
+
+`bench steady --scale 0.1 --partitions 8 --duration 90s` gave f0d193fa and 0.6.0 the same load at the same time, on five nodes each, three times. That is 1/80 of the full load, on a machine with a load average of up to 90.
+
+| Ratio to 0.6.0 | CPU time of the processes | Acknowledgement p99 |
+|---|---|---|
+| gRPC with gzip and TLS | 1.04 / 1.01 / 1.00 | 1.08 / 0.97 / 1.07 |
+| Gateways, with 8,192 records in a batch | 1.07 / 1.13 / 1.15 | 1.10 / 0.97 / 1.07 |
+| Remote write | 1.09 / 1.06 / 1.11 | 1.16 / 1.30 / 1.03 |
+
+**None may get slower, and at this size two do.** In profiles of one more run with gateways, the new build took 80 CPU-s against 72. About half of the difference was reads of rollups for the standing analysis of 400 services,
+and a quarter the scheduler's wakeups. Neither should grow with the rate, but no run at a real node's rate has confirmed that.
