@@ -208,6 +208,7 @@ One entry per decision, with the options, their numbers and the failures. Entrie
 - [The full-size runs of 0.7.0](full-size-runs.md)
 - [Breaking header-only followers and projections](breaking-header-only-followers-and-projections.md)
 - [Independent check of the redesigns for 0.7.0](independent-check-for-0.7.0.md)
+- [The accuracy of 0.7.0 against 0.6.0](accuracy-of-0.7.0.md)
 
 ## Bugs
 
