@@ -35,7 +35,8 @@ makes answers `inconclusive`. And the eight simulators' disks of 24 GB were full
 withholds 5 to 15% of the CPU time. Then, on the same machines: do ticks that are not cancelled end the refusals without a zone?
 
 **Result** (99f8e261 after ce2f2be7, seed 401). No generator was late, and the 5.7 billion records of the new build were counted exactly. Those of 0.6.0 were not counted.
-[Where the time goes](where-the-time-goes.md) has the rounds.
+The p99 of `first` was 2.6 s, with 82 wrong answers (0.6.0: 16 s and 60). `own` took 1.0 to 1.4 s (over 12), `default` 0.33 to 1.3 s (5.7 and 9.6), and `cold` 2.0 to 2.4 s.
+The steps are in `where-the-time-goes.md` at 664b933c.
 
 | Ingest for 100 s, from 4.5 minutes after the start | 0.6.0 | 99f8e261, with its ticks | Ratio | Required |
 |---|---|---|---|---|
@@ -132,3 +133,25 @@ None was refused. Ticks took 4 to 8 s and 5 cores during the database's fault, a
 
 **Question.** With weak faults adopted from requests and broken down by attribute, are fleet-wide answers right, and the warm rounds under 1 s? Do the first 100 s without a zone improve, if investigations get their share
 of the processors? And what do 2 s fsyncs, and wide faults of a zone and of authentication, cost? None of those three has run at this size.
+
+**Result** (4d9f2c44, seeds 701 and 709). The 5.9 and 5.7 billion records of both systems were counted exactly. **The hosts withheld only 2% of the CPU time, against 9 and 11% in run 5, so the two runs do not separate the
+build from the machines.** [Where the time goes](where-the-time-goes.md) has the rounds. Before the incidents, 100 s of ingest and ticks kept 50 of the machines' cores busy, and 35 in the processes; 0.6.0 did not run beside it.
+
+| With 200 users | Senders' largest lag | Requests | Refused or failed | Lagging | Wrong | p99 of each 20 s |
+|---|---|---|---|---|---|---|
+| Healthy | 0.2 s | 418 | 0 | 0 | 0 | 0.21 s |
+| One disk at 10 operations a second for 50 s, and the 30 s after it | 11 s | 1,651 | 0 | 2 | 1 | 0.80, 0.33, 0.58, 0.40 s |
+| 3 minutes without a zone | 18 s | 3,562 | 5, all at the cut | 16 | 2 | None at the cut, then 0.6 to 2.5 s |
+| A minute from its return | 3 s | 1,207 | 0 | 0 | 2 | 1.8, 1.2, 0.79 s |
+| 100 s around a crash of all nodes | 39 s, and under 1 s after 76 s | 1,974 | 430 | 189 | 0 | None, or 15 s |
+| The next minute | 0.3 s | 1,207 | 0 | 0 | 0 | 1.6, 0.70, 0.30 s |
+
+The lags are those of one generator. The throttled disk's node lost its leaderships by elections within 10 s. Its fsyncs were not timed, so this is not exactly the case of 2 s.
+
+| Wide faults, 200 mixed requests | p99 25 s before, and after 15, 30, 60 and 100 s | Right | First right answer: scoped, fleet-wide |
+|---|---|---|---|
+| `dns` | 0.53; 8.0, 4.3, 1.1, 1.0 | 200; 198, 200, 200, 200 | 11 s, 9 s |
+| `authentication` | 3.3; 8.0, 4.9, 4.5, 0.79 | 196; 199, 200, 198, 199 | 4 s, 8 s |
+| `zone_network` | 4.1; 23, skipped, 3.7, 8.1 | 197; 190, skipped, 195, 197 | 14 s, 9 s |
+
+None was refused. Many of the wrong answers were about an earlier incident, and omitted the release that had accompanied a wide fault. The round after 30 s was skipped because the one before it had not ended.

@@ -1,7 +1,7 @@
 # One analysis for all requests
 
 **One node searches the fleet every 10 s and commits a record. A request measures the record's episodes in its own windows, and searches only suspects.**
-[Where the time goes](where-the-time-goes.md) has the latest run at the full load, beside 0.6.0 on the same machines. It includes the repairs that this entry calls unmeasured.
+[Where the time goes](where-the-time-goes.md) has the latest run at the full load. This entry is of the first version; [ticks](continued-ticks.md) and [projections](one-round-trip.md) have changed since.
 **The target of 1 s is not met**, nor are those of the tick and of the CPU time.
 [Investigations](../docs/investigations.md#the-standing-analysis) describes the result, and [another entry](analysis-publication.md) where the record is stored.
 

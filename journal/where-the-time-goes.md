@@ -1,76 +1,76 @@
 # Where the time of the main job goes
 
-**At the full load, 200 investigations have a p99 of 1.0 to 1.4 s with their own windows. 0.6.0 took over 12 s on the same machines.** That is 7 to 9 times the limit, and misses the required 1 s.
-A warm round is now decided by its tail, which is the slowest machine. A first or cold round waits for scans of a new baseline. Neither lacks CPU time: a fifth of the cores is idle.
+**At the full load, warm rounds of 200 investigations have a p99 of 0.22 to 0.33 s, about twice the limit. The first round takes 1.5 s, and 54 of its answers are wrong, so the main job still misses its 1 s.**
+Those machines were quiet. An hour earlier, with six times the withheld CPU time and an older build, warm rounds took 0.7 to 1.2 s. **How much of that difference is the machines is unknown.**
+A slow request is now one that the record cannot answer: it searches a fault that the record lacks, or is the first to read a baseline.
 
 ## Method
 
-[Run 3](full-size-runs.md#run-3), of 99f8e261 with seed 401: 24 nodes of 4 vCPUs and 16 GiB in three zones, 96 shards, seven generators and eight simulators of the object store.
-0.6.0 ran just before it, with the same machines, seed and load. Each build ran once. The hosts withheld 8 to 11% of the CPU time, and 50 to 67% from one node. Twelve incidents began about 65 s before the first round.
+[Run 6](full-size-runs.md#run-6), of 4d9f2c44 with seed 701: 24 nodes of 4 vCPUs and 16 GiB in three zones, 96 shards, seven generators and eight simulators of the object store. It ran once, and the hosts withheld 1 to 2%
+of the CPU time. Twelve incidents began about 65 s before the first round. [Run 5](full-size-runs.md#run-5) had 9% withheld, and [0.6.0's run](full-size-runs.md#run-3) 8%, on other machines and seeds.
 
-    bench load W --duration 19m30s --partition I/7 --max-backlog-bytes 10737418240
-    bench investigations W --external-load --warmup 0s --cases first,own,default,cold,mixed
-    W: --url URLS --scale 1 --seed 401 --baseline-ages 1h --start T --baseline-origin T+1h --window 3m --long-windows 3m
+    bench load W --duration 20m --partition I/7 --max-backlog-bytes 10737418240
+    bench investigations W --external-load --warmup 0s --cases first,own,default,cold,mixed,symptoms
+    W: --url URLS --scale 1 --seed 701 --baseline-ages 1h --start T --baseline-origin T+1h --window 3m --long-windows 3m
 
-The benchmark prints the figures below from each answer's `Server-Timing` and the nodes' metrics.
+The benchmark prints the figures below from each answer's `Server-Timing` and the nodes' metrics. No answer of these rounds needed its [exemption for sparse faults](small-segments.md).
 
 **The limit is an estimate of 0.15 s:** two commits of 30 ms, four round trips of 5 ms, and 5 ms of CPU time for each request on the 15 to 20 cores beside ingest. It assumes that each incident was analyzed before.
 
 ## The rounds
 
-| 200 requests | p99 of each round, s | Wrong | 0.6.0 | Wrong | Required; goal |
+| 200 requests | p99 of each round, s | Wrong | Run 5 | 0.6.0 | Required; goal |
 |---|---|---|---|---|---|
-| `first` | 2.6 | **82** | 16.2 | 60 | 1; 0.3 |
-| `own` | 1.0, 1.2, 1.4 | 3, 0, 0 | Over 12.9 with 6 refusals, 12.4 | 31, 15 | 1; 0.3 |
-| `default` | 1.3, 0.94, 0.33 | 0 | 9.6, 5.7 | 0 | 1; 0.3 |
-| `cold`, with hot and warm baselines | 2.4, 2.1, 2.0 | 0 | Not run | | 1.5; 0.8 |
-| `mixed`, without a wide fault | 2.6, 1.3, 1.9 | 0 | Not run | | |
-| `symptoms` | 6.4, 4.2 | 0, 1 | Not run | | 3; 1 |
-| 2,000 users, two periods of 20 s | 1.2, 1.2 | 0 of 8,003 | Not run | | 1; 0.3 |
+| `first` | **1.5** | **54** | 2.5 | 16 | 1; 0.3 |
+| `own` | 0.95, 0.33, 0.22 | **50**, 0, 0 | 1.0 to 1.2 | Over 12 | 1; 0.3 |
+| `default` | 0.29, 0.25, 0.31 | 0 | 0.7 to 0.8 | 5.7 to 9.6 | 1; 0.3 |
+| `cold`, with the baseline on disks | **1.8**, 0.97, 0.45 | 1, 0, 0 | 1.5 to 1.6 | Not run | 1.5; 0.8 |
+| `cold`, with it older than the warm tier | **1.6**, 1.2, **1.9** | 0 | 1.3 to 2.0 | Not run | 1.5; 0.8 |
+| `mixed`, without a wide fault | 1.3, 0.64, 0.73 | 0 | 0.9 to 1.2 | Not run | |
+| `symptoms` | **3.4**, 2.0, 2.5 | 0 | 4.1 to 6.4 | Not run | 3; 1 |
+| 2,000 users, two periods of 20 s | 0.21, 0.17 | 2 of 7,952 | 0.4 to 0.6 | Not run | 1; 0.3 |
+| 6,000 users, one period | 0.81 | 3 of 12,085 | Not run | Not run | |
 
-**`first` and the first round of `own` have no p99 to a correct answer, in either build.** `first` has windows with about 30 s of the incidents. Both builds then join four faulty dependencies, which
-began in the same second, into one fault of the network. Projections repeated that mistake, and the next round, 5 s later, did not have it. Wide faults and baselines in object storage have not run at this size.
+**`first` and the first round of `own` have no p99 to a correct answer.** For about 70 s the record lacked two canary releases, so all 40 fleet-wide answers missed them, as did some scoped ones.
+[Wide faults](full-size-runs.md#run-6) are answered rightly, but miss their targets in the first minute. More than 6,000 users were not tried.
 
 ## The steps
 
-Times are seconds from the start of the round. A node has finished a step when its last request has. Projections have the step *project*, and searches those from *screen* to *explain*.
+Times are seconds from the start of the round. A node has finished a step when its last request has. Projections have the steps *suspects* and *evidence*, and searches those from *screen* to *explain*.
 
-| | `first` | `own`, round 3 | `default`, round 2 | `cold`, round 2 |
+| | `first` | `own`, round 1 | `default`, round 2 | `cold`, round 1 |
 |---|---|---|---|---|
-| **The round; times the limit** | 2.6; 17 | 1.4; 10 | 0.97; 6 | 2.2; 14 |
-| Requests finished: half, 90%, 99% | 1.06, 1.62, 2.58 | 0.19, 0.37, 1.39 | 0.17, 0.32, 0.94 | 1.12, 1.56, 2.14 |
-| The tail, from 90% to the last | 1.0 | 1.07 | 0.65 | 0.61 |
-| Projections, % | 58 | 60 | 68 | 62 |
-| Seconds in CPU slots | 22 | 5.0 | 2.5 | 18 |
+| **The round; times the limit** | 1.56; 10 | 1.06; 7 | 0.32; 2 | 1.85; 12 |
+| Requests finished: half, 90%, 99% | 0.34, 1.00, 1.53 | 0.19, 0.31, 0.95 | 0.11, 0.18, 0.25 | 0.49, 1.16, 1.85 |
+| The tail, from 90% to the last | 0.56 | 0.75 | 0.14 | 0.69 |
+| Projections, % | 53 | 54 | 62 | 70 |
+| Seconds in CPU slots | 15 | 5.6 | 0.9 | 15 |
 | **Nodes finished: half, 90%, last (median and p99 of a request)** | | | | |
-| Project | 1.57, 1.59, 2.13 (1.21, 1.58) | 0.19, 1.18, 1.36 (0.13, 1.18) | 0.15, 0.24, 0.75 (0.09, 0.24) | 1.50, 1.92, 2.13 (1.12, 2.11) |
-| Screen | 0.18, 0.49, 1.47 (0.13, 0.68) | 0.10, 0.53, 1.11 (0.06, 0.87) | 0.17, 0.31, 0.73 (0.11, 0.72) | 0.38, 0.48, 1.44 (0.16, 0.47) |
-| Coverage | 0.24, 0.53, 1.47 (0.02, 0.29) | 0.16, 0.53, 1.17 (0.02, 0.17) | 0.20, 0.31, 0.79 (0.01, 0.15) | 1.00, 1.38, 1.46 (0.55, 1.32) |
-| Detect | 0.48, 1.35, 1.47 (0.09, 1.15) | 0.19, 0.53, 1.30 (0.02, 0.68) | 0.26, 0.44, 0.93 (0.03, 0.32) | 1.07, 1.41, 1.49 (0.03, 0.44) |
-| Localize | 1.09, 1.46, 1.57 (0.00, 1.28) | 0.21, 0.58, 1.30 (0.00, 0.55) | 0.28, 0.53, 0.93 (0.00, 0.34) | 1.09, 1.46, 1.56 (0.00, 0.60) |
-| Explain | 1.09, 2.19, 2.35 (0.03, 1.23) | 0.21, 1.09, 1.31 (0.00, 0.87) | 0.28, 0.64, 0.93 (0.00, 0.34) | 1.09, 1.49, 1.63 (0.00, 0.12) |
-| The rest of the pin's commit | 1.58, 2.52, 2.57 (0.00, 0.31) | 0.30, 1.18, 1.36 (0.00, 0.16) | 0.28, 0.64, 0.93 (0.00, 0.03) | 1.51, 1.92, 2.13 (0.00, 1.27) |
-| Store the report | 1.60, 2.56, 2.61 (0.03, 0.22) | 0.31, 1.21, 1.39 (0.02, 0.11) | 0.28, 0.65, 0.96 (0.03, 0.41) | 1.53, 1.96, 2.15 (0.02, 0.12) |
+| Suspects, with the fleet's totals | 0.54, 1.00, 1.03 (0.07, 0.79) | 0.18, 0.30, 0.44 (0.05, 0.17) | 0.02, 0.03, 0.03 (0.00, 0.00) | 1.14, 1.83, 1.85 (0.12, 1.35) |
+| Evidence | 0.64, 0.98, 1.02 (0.27, 0.93) | 0.24, 0.35, 0.50 (0.05, 0.23) | 0.05, 0.08, 0.09 (0.02, 0.08) | 0.63, 0.87, 1.06 (0.20, 0.80) |
+| Screen | 0.17, 0.27, 0.41 (0.11, 0.41) | 0.14, 0.20, 0.50 (0.07, 0.26) | 0.11, 0.13, 0.15 (0.06, 0.14) | 0.16, 0.20, 1.47 (0.13, 1.46) |
+| Coverage of a search | 0.20, 0.28, 0.44 (0.01, 0.14) | 0.14, 0.24, 0.54 (0.00, 0.11) | 0.11, 0.14, 0.15 (0.00, 0.03) | 0.47, 0.51, 1.47 (0.22, 0.36) |
+| Localize | 0.28, 0.64, 0.84 (0.00, 0.55) | 0.17, 0.46, 0.74 (0.00, 0.30) | 0.15, 0.23, 0.23 (0.00, 0.14) | 0.47, 0.71, 1.47 (0.00, 0.29) |
+| Explain | 0.28, 1.39, 1.44 (0.00, 1.01) | 0.17, 0.80, 0.93 (0.00, 0.56) | 0.15, 0.23, 0.30 (0.00, 0.07) | 0.47, 0.71, 1.76 (0.00, 0.97) |
+| Store the report | 1.00, 1.53, 1.55 (0.03, 0.09) | 0.30, 0.93, 1.05 (0.02, 0.09) | 0.16, 0.23, 0.32 (0.01, 0.05) | 1.16, 1.84, 1.85 (0.01, 0.07) |
 | **The nodes' cores, % (before the round)** | | | | |
-| Computing | 42 (33) | 37 (28) | 43 (32) | 44 (37) |
-| System calls, for sockets and files | 9 (8) | 9 (7) | 9 (8) | 9 (9) |
-| Outside the process, mostly the virtual network | 19 (15) | 17 (13) | 17 (15) | 19 (18) |
-| Waiting for disks | 1 | 1 | 1 | 1 |
-| Withheld by the host | 9 | 9 | 9 | 7 |
-| Idle | 19 (33) | 26 (41) | 21 (36) | 20 (26) |
+| Computing | 41 (26) | 43 (34) | 38 (24) | 37 (33) |
+| System calls, for sockets and files | 8 (8) | 10 (8) | 9 (7) | 9 (9) |
+| Outside the process, mostly the virtual network | 21 (15) | 23 (16) | 22 (15) | 20 (17) |
+| Waiting for disks | 1 | 1 | 0 | 2 |
+| Withheld by the host | 4 | 3 | 2 | 3 |
+| Idle | 25 (49) | 20 (40) | 28 (52) | 28 (38) |
 | **The last 20 requests** | | | | |
-| Searches among them | 8 | 13 | 14 | 2 |
-| Those that entered at the slowest node | Under 3 | 8 | 8 | 4 |
-| Why they were last | More work: new baselines, and faults that the record lacked | A slower machine | A slower machine | They waited for scans |
-
-The last five of `own`, and of `default`, all entered at the node from which the host withheld two thirds. It gets a 24th of the requests, which is more than 1%.
+| Searches among them | 5 | 9 | 18 | 2 |
+| The most that ran on one node | 3 | 3 | 6 | 3 |
+| Why they were last | More work: searches of the missing canaries, and evidence of a new baseline | The same | Healthy scopes that sampled spans | Totals and searches of suspects; one node waited for its disk |
 
 ## What stands in the way
 
-1. **The node at which a request enters does its work, however slow it is.** Reads avoid a slow node, and requests do not. 90% of the nodes had finished these two warm rounds after 1.2 and 0.66 s.
-   Forwarding by a node that is behind or degraded has not been tried with the new load signal.
-2. **The first request for a baseline scans its rows, and asks every owner for totals.** That is the 1.1 to 1.2 s of *project* in `first` and `cold`.
-3. **Healthy scopes are searches**, of two round trips. About 15% of them also sample spans for a symptom at the level of the noise, and wait for the slowest leader.
-4. **A tick starts anew each time.** It takes 1.3 to 1.8 s on a healthy fleet, and 2.6 to 5.7 s with twelve incidents, on 1 to 3 cores. Without a zone it takes 12 to 20 s, and requests fall back to searches.
-5. **Named symptoms are searches,** and metrics and log bodies are scanned on all nodes.
-6. **Ingest keeps 53 of the 96 cores busy.** Its [profile is flat](ingest-cpu-0.7.0.md). The virtual network takes about 15 of them, and a round trip takes tens of milliseconds.
+1. **The record finds a weak fault later than a scoped search does.** The five slowest requests of `first` and of `own` were searches of the two missing canaries. Requests' hints add such a fault, but only after the first burst.
+2. **The first request for a baseline** asks every owner for totals, and scans rows for separators, metrics and examples: 0.8 to 1.4 s at the p99.
+3. **A suspect is searched by each request that has it.** That takes 1.3 s in `cold`, and 3 to 4 s early in a wide fault.
+4. **Small healthy scopes are searches,** whose screen has a median of 60 ms. That is most of a warm round. The profiles do not show what it waits for.
+5. **Named metrics and log bodies scan their window on all nodes.** Shards by service would make those rows local.
+6. **A young or wide fault is explained anew in each tick.** A tick takes 0.2 to 0.7 s and 0.3 to 1.3 cores while faults are settled, 1 to 2.4 s in their first 80 s, and 2 to 4.5 s on up to 5 cores in the fault of DNS.
+7. **Ingest and ticks keep 50 of the 96 cores busy.** Its [profile is flat](ingest-cpu-0.7.0.md).
