@@ -25,4 +25,4 @@ A request waits for the scheduler after each of its calls. At the start of the f
 
 Only new requests move. A running search can itself be what delays the node, and would start again elsewhere. The call also moved to the lane of queries: it had waited behind copies of files.
 
-The gain was not measured alone. In [run 5](full-size-runs.md#run-5), 9 to 25% of the requests of a round were forwarded, and a starved node did not raise the p99.
+The gain was not measured alone. In [run 5](full-size-runs.md#run-5), 8 to 30% of the requests of a round were forwarded, and a starved node did not raise the p99.
