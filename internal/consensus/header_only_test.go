@@ -252,6 +252,10 @@ func TestFollowerThatCatchesUpIsNoHolder(t *testing.T) {
 			if r.holders == nil || r.recentCommits[0] < entry.index {
 				return false
 			}
+			// Among followers that are all slow, the one without latency would rank first.
+			for _, remote := range r.remotes {
+				remote.followerState = followerState{matchIndex: r.recentCommits[0]}
+			}
 			holder := r.holders[0]
 			remote := r.remotes[holder]
 			remote.followerState = followerState{matchIndex: 1}
